@@ -40,7 +40,7 @@ It must also lie after every ack that was heard before the call, which covers th
 | Send a barrier ahead of the first action on each shard. | Every session's first order on every shard would wait for it. An ID that is new needs none, and its ack vouches for all later positions. Only a resubmission or a call in doubt asks, and its ack waits for the answer. |
 | Take a new generation before the count wraps. | The position of the last ack does the same, with no reconnect. |
 
-[One case is left](bugs/attempt-tags-collide.md).
+An ack whose barrier never passes leaves its call unknown. [Programs that overlap on a session are left](bugs/attempt-tags-collide.md).
 
 ## Orders from before a restart
 

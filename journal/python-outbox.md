@@ -18,7 +18,7 @@ A call has four states. A plain one is sent at once and ends at its ack. Only a 
 | `retry_rejected`? | It keeps the order too. Later calls wait, and a passed call is rejected. | Letting other orders pass needs the table of chains, and breaks the promise for an option. |
 | An unknown on a live connection? | Only the shard's last call is resent. | A barrier is journaled once for a generation, so it proves nothing here, and the random test shows a false reject. Reconnecting would end the doubt, but puts every other shard's calls in doubt. Not built. |
 | Tags that run out? | They wrap. An ack is a call's own only above the last ack heard before the call. | A new offer needs shard 0, and every call to end first. |
-| An ack whose barrier doesn't come in time? | It is no repeat, since tags count from a random start. | `Unanswered` hides an outcome that the client has. |
+| An ack whose barrier doesn't come in time? | `Unanswered`, since it may be an earlier program's. | We first called it no repeat, since tags count from a random start. That was a guess. |
 | `first_id`? | Sent only while the chain's first ID may still name its order. | Always sending it repeats [the refused copy](bugs/refused-copy-cancels-reused-id.md) in the client: the venue doesn't test a first ID, so a failed one leads to whoever takes it next. |
 
 ## The evidence
@@ -33,7 +33,7 @@ Of the 736 that ended unanswered, 578 were mass quotes, which are never resent.
 
 ## What remains
 
-- A sharer, and a cancel from before the offer, go by the tag alone. Another program's equal ID then looks like their own once in 500 million times. So does an ack whose barrier came too late.
-- A mass cancel is resent behind later orders that it doesn't cover. Otherwise a busy session could never resend one.
+- A sharer, and a cancel from before the offer, go by the tag alone. Another program's equal ID then looks like their own once in 500 million times.
+- As in Java, a mass cancel that has to be resent can fall behind orders that it doesn't cover. Otherwise a busy session could never resend one. Once it is due, it goes ahead of the next.
 - A mass quote in doubt ends as unanswered at once, though a barrier could settle it.
 - A sharer has no barrier, so after a move it resends only each shard's last call.

@@ -16,8 +16,18 @@ Now `fix/reports/Reports` keeps nothing beyond one step. `HeldReports` finds wha
 That read was [tried and undone](bugs/known-07-reports-lack-history.md) when live fills needed it, since it held them for 3.9 s behind 12 million positions. Trails have since been restored in the background,
 so it now serves replays. It is not timed again here.
 
-An old event doesn't always show that it lacks an ID. A block only says whether it is from before level 7, so every such event without an ID is in doubt. The read ends that doubt at the first trail that it meets.
-A repeat has no block, and events just after an upgrade straight from 0.1.0 have a modern one, so [those two remain](bugs/known-07-reports-lack-history.md).
+An event doesn't show that it lacks the ID of an amendment under 0.1.0. We first doubted those whose block is from before level 7. But a repeat has no block, and events just after an upgrade
+straight from 0.1.0 have a modern one, so [both gave the first ID](bugs/known-07-reports-lack-history.md).
+
+| option | why not, or why |
+| --- | --- |
+| `upgrade --finish` waits for the trails. | Trading needn't wait for that command, and it does nothing for repeats or for what is already stored. |
+| A flag in each block. | Replicas don't agree on when trails became whole, so their blocks could differ. Stored blocks lack it. |
+| Doubt every repeat. | Each resend of a first replace would read the history, for ever. |
+| **Each replica's status says from which position trails are whole.** | Any later position is true too, so nothing has to agree. A report pays one comparison. |
+
+Before that position, an event without an ID is in doubt, and so is an ended order whose new lies there. The read stops at the first trail that it meets. A checkpoint of an earlier format
+doesn't say when the trails became whole, so its own position stands for that, and replays of what precedes it read more than they need. That is not timed.
 
 ## Unknown orders
 
@@ -62,4 +72,4 @@ position and era, so that a cut since then is still told. A logon that may need 
 ## Checks
 
 Each text seed ends with a replay of every session at another gateway, and `SAME_REPORTS` compares all copies of a report. In 90 seeds that was 172,052 comparisons.
-`EarlierReportsTest` runs one story at levels 4, 5, 6 and 8. `tools/mutants.txt` has eleven weakened rules.
+`EarlierReportsTest` runs one story at levels 4, 5, 6 and 8, and `OldOrdersTest` goes straight from 4 to 8. `tools/mutants.txt` has eleven weakened rules.

@@ -6,12 +6,16 @@
 
 **Fix.** For a program that has its session to itself, [positions rule out](../barrier.md#whose-ack-it-is) every earlier program, other session and sharer, whatever their tags.
 
-**Still open,** at the same odds, wherever the tag is all that there is to go by:
+| other case | what ended it |
+| --- | --- |
+| A mass cancel or risk change with a used ID | Those entries are rare, so their tags have 62 random bits. One in 4 × 10^18 reuses is less likely than a damaged frame with a good checksum. |
+| An ack for which no barrier passes in time | The call ends as unknown. The library used to guess that the ack was its own. |
+| A sharer's only attempt, whose ID was used before its gateway took it | That gateway sends an order once, so the library believes its repeat. |
 
-- A sharer, or a cancel that leaves before the program is ranked, if the other use of the ID is later than the last ack that the program had heard on that shard.
-- A program that is being displaced, if its successor sends the same ID.
-- A mass cancel or risk change with a used ID.
-- An ack that is handed over at the end of the call's patience, because no barrier could pass.
+**Still open,** at the same odds, if two programs send one ID on one session while both run:
+
+- A sharer, or a cancel that leaves before the program is ranked, if the call is a cancel, was in doubt, or raced the other.
+- A program that is being displaced, if it hears its successor's ack before it is stopped.
 
 A receipt is never called a repeat wrongly.
 
@@ -24,7 +28,8 @@ That proof needs a tag of fixed width that nobody gives out. A design without on
 | option | why not |
 | --- | --- |
 | Journal a name of the program with each action, such as its rank, or a gateway's run and a count. | It would end the bug. It lengthens every stored action, in the journal and the history, to mend one flag in 500 million reuses. Not built. |
-| A longer random tag. | It costs the same, and only makes a collision rarer. Not built. |
-| A call that was never in doubt believes the gateway's flag. | The gateway goes by the tag too. |
+| A longer random tag. | For all actions it costs the same. For sharers' alone it needs a second form of the action, the submit and the ack, in the journal and on each wire. Not built. |
+| A program believes an ack only behind a later barrier, which shows that it had not been displaced. | It would end that case, but every order would wait a second round trip. |
+| The gateway marks each ack that lies behind a higher rank. | It would end that case too, at no cost to a plain order. The gateway would need each rank's first position before it sends a replay or a repeat. Not built. |
 
 **Test.** `OwnAcksTest` forces equal tags in each case that is ended. Its `soIsAnotherSharersThatCameDuringTheCall` is expected to fail.

@@ -1,8 +1,7 @@
 # Reports of an order that the session doesn't follow lack its history
 
-**Mostly fixed in 0.5.0:** [a report is now a function of the journal](../reports-from-the-journal.md#what-an-event-lacks). AvgPx is right in reports, and so is ClOrdID in replays.
-**Still open:** for an order that was replaced under 0.1.0, two kinds of event don't show that they lack its latest ID. One is the repeat of such a replace. The other is the first fill or next amendment of an order
-that has never traded, between an upgrade straight from 0.1.0 and the restoring of its trail. Both give the first ID. The rest of this page is as of 0.4.0.
+**Fixed in 0.5.0:** [a report is now a function of the journal](../reports-from-the-journal.md#what-an-event-lacks), and `OldOrdersTest` covers orders that were replaced under 0.1.0.
+The rest of this page is as of 0.4.0.
 
 ## Found by
 

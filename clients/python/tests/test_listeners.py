@@ -82,8 +82,8 @@ class ListenersTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(json.loads(saved[-1])["cursors"][0]["report_number"], 0)
 
     async def test_otherwise_what_nobody_hears_is_logged(self) -> None:
-        for kind, options in (("bust", {}), ("restated", {"on_save": len})):
-            async with self.client(**options) as client:
+        for kind, on_save in (("bust", None), ("restated", len)):
+            async with self.client(on_save=on_save) as client:
                 with self.assertLogs("halyard", "WARNING"):
                     self.gateway.report(kind)
                     await client.instruments()

@@ -187,7 +187,7 @@ class ResendTest(CallingTest):
         ends = await self.send(self.client.mass_cancel("account", account=2, client_id="pull"))
         self.answer(0, "reject", retry_after_ms=300)
         await self.settle()
-        self.gateway.on_request = lambda request: request["type"] != "new" or self.gateway.ack("later")
+        self.gateway.on_request = lambda request: self.gateway.ack("later") if request["type"] == "new" else None
 
         time.sleep(0.3)  # Its pause ends, and no timer runs before the next call.
         await self.new("later")
