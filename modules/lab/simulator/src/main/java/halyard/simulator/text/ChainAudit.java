@@ -102,7 +102,7 @@ final class ChainAudit {
         return isOrderly(request) ? orderOf(chain.get(chain.size() - 1).namedId, position) : null;
     }
 
-    /** Whether the chain is one of FIX 4.4's: no ID is given twice, and it begins with an order of its own session. */
+    /** Whether the chain is one of FIX 4.4's: no ID goes to two requests, and it begins with its own session's order, sent once. */
     private boolean isOrderly(Request request) {
         List<Request> chain = chainOf(request);
         Request first = chain.get(chain.size() - 1);
@@ -110,7 +110,8 @@ final class ChainAudit {
         return root != null
                 && sent.usesOf(root.id()).stream().allMatch(use -> use.isOrdered)
                 && namesAnEarlierOwnId(first)
-                && chain.stream().allMatch(naming -> naming.isOrdered && !namesAReusedId(naming))
+                && !namesAReusedId(first)
+                && chain.stream().allMatch(naming -> naming.isOrdered && namesOneRequest(naming))
                 && chain.stream().map(naming -> history.entry(naming.namedId)).allMatch(this::leadsOn);
     }
 
@@ -138,12 +139,13 @@ final class ChainAudit {
         return chain;
     }
 
+    /** A request that names itself begins no chain. */
     private @Nullable Request linkOf(Request request) {
         return request.connection instanceof HttpPipeline
                 ? null
                 : usesBefore(request, request.namedId)
                         .reduce((earlier, later) -> later)
-                        .filter(use -> use.action.hasRef())
+                        .filter(use -> use.action.hasRef() && (!use.id.equals(use.namedId) || linkOf(use) != null))
                         .orElse(null);
     }
 
@@ -180,6 +182,14 @@ final class ChainAudit {
 
     private static boolean follows(Request later, Request request) {
         return later.connection.equals(request.connection) && later.number >= request.number;
+    }
+
+    /** A resend is the same request. But one that another connection got sequenced may have become the chain's root. */
+    private boolean namesOneRequest(Request request) {
+        List<Request> uses = sent.usesOf(request.namedId);
+        return uses.stream().map(use -> use.namedId).distinct().count() <= 1
+                && (history.entry(request.namedId) == null
+                        || uses.stream().allMatch(use -> use.connection.equals(request.connection)));
     }
 
     private boolean namesAReusedId(Request request) {

@@ -30,6 +30,7 @@ final class WebSocketConnection extends Connection {
     private final Codec frames =
             new Codec(new WebSocket13FrameEncoder(true), new WebSocket13FrameDecoder(false, false, 1 << 20));
     private boolean upgraded;
+    private boolean isAccepted;
 
     WebSocketConnection(WebSocketClient client, int session, JsonNode logon) {
         super(client.venue, client.name, session, client.nextPort(Service.HTTP));
@@ -50,7 +51,7 @@ final class WebSocketConnection extends Connection {
 
     @Override
     boolean hasGeneration() {
-        return logon.has("generation");
+        return logon.has("generation") || isAccepted;
     }
 
     @Override
@@ -102,6 +103,7 @@ final class WebSocketConnection extends Connection {
     }
 
     private void onAccepted(String firstLogon) {
+        isAccepted = true;
         if (logon.path("defers_start").asBoolean()) {
             transmit(Json.object().put("type", "start_from").put("first_logon", firstLogon));
         }
