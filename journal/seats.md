@@ -59,7 +59,7 @@ Tests are in `ReplacedSiteTest` unless named.
 | a gateway's stale file | Its answers are right, or it sends its clients elsewhere. | `aGatewayWithAStaleFile…` |
 | a command's stale file, or a second replacement | It is refused, and changes nothing. | `DeploymentTest`, `SuccessionTest` |
 
-The simulator has no credentials, so there the tenancy stands alone. Its ledger stops counting a former tenant's disk once the successor has served.
+The simulator has no credentials, so there the tenancy stands alone. Its ledger stops counting a former tenant's disk once the successor has served. With the fence taken out, seeds 10, 13, 32 and 33 failed. `tools/mutants.txt` has a mutant for each rule.
 
 ## Measured
 
@@ -71,6 +71,7 @@ The simulator has no credentials, so there the tenancy stands alone. Its ledger 
 - **A field that says "I have stored your tenancy",** checked at the end of the recovery. That is too late. The new tenant chooses its epoch at the start, and a peer that then crashes can forget, elect with the former tenant, and store the tenancy afterwards.
   The new tenant would finish in the old epoch. Saying nothing until it is stored needs no field, and covers votes and overrides too.
 - **Only swapping the names for geography.** The earlier site dials, so West never did. A far North's lanes went through the one connection that an engine shares to each near crew, until `GeographyTest` counted them.
+- **A scenario that asked whether the former engine serves.** It passed with the fence taken out, since that engine was fed by the stale peer but heard no primary. It now requires that its position stands still.
 - **One tenancy for a whole site.** Replacing one machine has the same hole, and would have made the site's other engines new tenants too.
 - **Raising it with `halyard credentials`.** Renewing a certificate would then cost a recovery with both peers, and leave the folder incomplete meanwhile.
 - **Putting the tenancies under the state's first checksum.** Release 0.4.0 would have taken such a folder for damaged and overwritten it, where it now says that a later release wrote it.

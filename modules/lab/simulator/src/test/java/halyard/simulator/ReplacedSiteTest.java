@@ -77,6 +77,8 @@ final class ReplacedSiteTest extends Scenario {
         world.runFor(MS);
         west.engine.giveFile(venue.venue);
         world.runFor(100 * MS);
+        assertThat(timesLogged("drops the link to south: it is now a former tenant"))
+                .isEqualTo(2);
         trade(north, 2);
         south.loop().resume();
         world.runFor(100 * MS);

@@ -173,11 +173,12 @@ final class FaultInjector {
         var former = new FormerTenant(cluster, site);
         former.replace();
         mend();
+        long positions = former.positions();
         former.restartOnStaleFile(stale);
         boolean isNoticed = former.isNoticedBy(stale);
         Wait.sleep(span);
         requireTrading("beside the stale file", othersThan(stale));
-        if (!isNoticed || former.serving() > 0) {
+        if (!isNoticed || former.positions() != positions) {
             throw new ClusterException(stale + " did not keep " + site + "'s former engine out");
         }
         cluster.stop(engine(stale));

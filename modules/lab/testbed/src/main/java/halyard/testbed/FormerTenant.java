@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A site's engine that runs on after its seat has gone to a new one, with its own disk and the venue file that it had. */
@@ -79,13 +78,22 @@ final class FormerTenant {
                         .allMatch(shard -> shard.replica(peer).note().startsWith("its venue file is old")));
     }
 
-    /** How many of its replicas are a primary or a backup. */
-    long serving() {
+    /** The sum of its replicas' positions, which must stand still once the new tenant counts. */
+    long positions() {
         Venue stale = VenueFile.read(own.venueFile());
-        return IntStream.range(0, stale.shardCount())
-                .mapToObj(shard -> ReplicaLink.probe(stale, shard, site))
-                .filter(ReplicaState::serves)
-                .count();
+        // Or it would be refused once it has heard of its successor.
+        Venue asked = stale.withEngines(stale.engines().stream()
+                .map(node -> node.asTenant(VenueFile.MAX_TENANCY, node.address()))
+                .toList());
+        long sum = 0;
+        for (int shard : engine.shards()) {
+            ReplicaState state = ReplicaLink.probe(asked, shard, site);
+            if (state.phase() == ReplicaState.Standing.UNREACHABLE) {
+                throw new ClusterException(alias() + " doesn't answer: " + state);
+            }
+            sum += state.position();
+        }
+        return sum;
     }
 
     void close() {

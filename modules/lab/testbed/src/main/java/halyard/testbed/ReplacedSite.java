@@ -25,7 +25,7 @@ final class ReplacedSite implements Scenario.Script {
     private final Site third;
     private final Outages faults = new Outages();
     private double worstStartSeconds;
-    private long formerServing;
+    private long formersProgress;
     private int noticed;
 
     ReplacedSite(Trial trial, ScenarioSize size) {
@@ -57,7 +57,7 @@ final class ReplacedSite implements Scenario.Script {
         trial.card.requireAtMost("ack gap, worst, ms", Scorecard.worst(gaps), Outages.TAKEOVER_NS / 1e6);
         trial.card.requireAtMost(
                 "from its start until the new site serves, worst, s", worstStartSeconds, START_SECONDS);
-        trial.card.requireNone("former replicas that served beside a stale peer", formerServing);
+        trial.card.requireNone("positions that the former engine got from a stale peer", formersProgress);
         trial.card.requireAll("stale engines that said so", noticed, size.runs());
     }
 
@@ -76,11 +76,12 @@ final class ReplacedSite implements Scenario.Script {
         faults.sitOut(load, replacedNs, size.seconds());
         Outages.settle(load);
 
+        long positions = former.positions();
         long staleNs = trial.announce(load, "restart " + stale + "'s engine on the stale venue file");
         former.restartOnStaleFile(stale);
         noticed += former.isNoticedBy(stale) ? 1 : 0;
         faults.sitOut(load, staleNs, (int) ((load.elapsedNs() - staleNs) / Trial.SECOND_NS) + size.seconds());
-        formerServing += former.serving();
+        formersProgress += former.positions() - positions;
 
         load.say("give " + stale + " the latest file");
         trial.cluster.stop(trial.cluster.engineIn(stale));
