@@ -497,6 +497,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A quiet shard kept a corrected clock's error](quiet-shard-keeps-wrong-time.md)
 - [After a restart, one slow clock became the shard's time](slow-clock-wins-after-restart.md) †
 - [After a restart, one fast clock won when a link closed](lone-primary-believes-own-clock.md) †
+- [After a restart, a stamp that had been corrected seconded one fast clock](corrected-stamp-seconds-fast-clock.md) †
 - [A gateway with a slow clock called a live dated order invalid](slow-gateway-denies-dated-order.md)
 - [Setting two slow clocks right ended calls and timed freezes early](corrected-setback-ends-calls.md)
 - [A library of 0.2.0 could drop the fills of a shard whose clock its gateway had never heard](released-library-cuts-by-unheard-clock.md)

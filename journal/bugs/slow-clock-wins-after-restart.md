@@ -11,6 +11,6 @@ That allowed 1 s, and a tester who checked a record then saw dated orders trade 
 
 **Cost.** None. If the two have rebooted, and the error is less than the time since the last stamp, the earlier still counts. So does one that is under about 1 s slow, if the shard has stamped nothing for over a minute.
 
-**Fixed** for those cases too: [a restarted replica takes its peer's agreed time](../clocks.md#a-date-needs-two-clocks), and with none a doubtful order neither trades nor expires.
+**Fixed** for those cases too: [a restarted replica takes its peer's agreed time](../clocks.md#a-date-needs-two-clocks), and with none a doubtful order neither trades nor expires. The stamps [no longer count](corrected-stamp-seconds-fast-clock.md).
 
 **Test.** `ShardTimeTest` and `AgreedClockTest`.

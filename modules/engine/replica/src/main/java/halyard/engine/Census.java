@@ -49,10 +49,6 @@ public final class Census {
         return Era.of(epoch);
     }
 
-    public int epoch() {
-        return epoch;
-    }
-
     /** The time that the matched entries have brought the books to. */
     public long booksMicros() {
         return booksMicros;

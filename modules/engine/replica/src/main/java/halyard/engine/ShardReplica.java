@@ -209,8 +209,6 @@ public final class ShardReplica implements Duty {
         replication.setFollowsOnly(matcher.progress.missingBytes > 0);
         replication.setUnfit(!matcher.progress.hasWholeIndex);
         replication.onVenueWork(matcher.progress.venueWork, nowNs);
-        Census census = matcherParts.matcher().census();
-        replication.onBooksTime(census.epoch(), census.booksMicros(), nowNs);
         replication.decide(nowNs, matcher.offset());
         feedMatcher(nowNs);
         long deadline = replication.act(nowNs);

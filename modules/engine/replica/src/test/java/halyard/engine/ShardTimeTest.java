@@ -139,6 +139,41 @@ class ShardTimeTest {
         shard.await(() -> later.matched.contains("afterwards"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"NORTH, NORTH", "NORTH, SOUTH", "SOUTH, NORTH", "SOUTH, SOUTH"})
+    void aStampThatWasTakenBackDoesNotSecondAFastClock(Site missesCorrection, Site fast) {
+        stampAhead(2 * HOUR_MICROS);
+        shard.loops.get(missesCorrection.ordinal()).kill();
+        jump(-2 * HOUR_MICROS, Site.values());
+        runSeconds(5);
+        ShardLink link = shard.connect(primary());
+        link.follow();
+        link.submit(dated("dated", 1800));
+        shard.await(() -> link.matched.contains("dated"));
+
+        shard.kill();
+        jump(HOUR_MICROS, fast);
+        startOnly(Site.NORTH, Site.SOUTH);
+
+        assertThat(openOrders()).hasSize(2);
+        assertThat(toldErrorMicros()).isBetween(-SECOND_MICROS, SECOND_MICROS);
+    }
+
+    @Test
+    void norDoesTheLastStampIfItsClocksWereCorrectedDuringTheStop() {
+        rest("dated", 900);
+        stampAhead(600 * SECOND_MICROS);
+
+        shard.kill();
+        jump(-600 * SECOND_MICROS, Site.values());
+        jump(HOUR_MICROS, Site.NORTH);
+        startOnly(Site.NORTH, Site.SOUTH);
+        runSeconds(400);
+
+        assertThat(openOrders()).hasSize(2);
+        assertThat(toldErrorMicros()).isBetween(-SECOND_MICROS, SECOND_MICROS);
+    }
+
     @Test
     void settingClocksBackNeedsNoNewEpoch() {
         int epoch = shard.replicas.get(0).epoch();
@@ -218,12 +253,29 @@ class ShardTimeTest {
         runSeconds(1);
         shard.kill();
         runSeconds(60);
-        shard.keepsClocks = true;
         jump(errorSeconds * SECOND_MICROS, wrong);
-        for (Site site : List.of(Site.SOUTH, Site.WEST)) {
+        startOnly(Site.SOUTH, Site.WEST);
+    }
+
+    private void startOnly(Site... sites) {
+        shard.keepsClocks = true;
+        for (Site site : sites) {
             shard.restart(site, disks.get(site.ordinal()), ReplicaSettings.tiny());
         }
         runSeconds(5);
+    }
+
+    private void stampAhead(long errorMicros) {
+        jump(errorMicros, Site.values());
+        runSeconds(1);
+        rest("stamped-ahead", 86_400);
+        runSeconds(1);
+    }
+
+    private long toldErrorMicros() {
+        ShardLink link = shard.connect(primary());
+        link.idle(1);
+        return link.toldMicros - rightClock.wallMicros();
     }
 
     private void rest(String id, int lifeSeconds) {

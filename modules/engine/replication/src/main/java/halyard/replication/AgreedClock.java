@@ -36,8 +36,6 @@ public final class AgreedClock {
     private volatile long doubtMicros;
     private Basis basis = Basis.OWN_CLOCK;
     private long behindSinceNs = Long.MAX_VALUE;
-    private long reachedMicros;
-    private long reachedOffsetMicros = NO_OFFSET;
 
     AgreedClock(Loop loop, Peer[] peers) {
         this.loop = loop;
@@ -54,14 +52,6 @@ public final class AgreedClock {
     /** How much later it may be, for all that the replicas know, or 0. For any thread of the process. */
     public long doubtMicros() {
         return doubtMicros;
-    }
-
-    /** Hears the time that another primary's entries have brought the books to. It has been that late since. */
-    public void onReached(long micros, long nowNs) {
-        if (micros != reachedMicros) {
-            reachedMicros = micros;
-            reachedOffsetMicros = micros - nowNs / 1000;
-        }
     }
 
     /** What peers are told, so that each machine has one vote. */
@@ -100,11 +90,10 @@ public final class AgreedClock {
             long later = Math.max(first.clockOffsetMicros(), second.clockOffsetMicros());
             follow(Basis.SECOND_HAND, between(earlier, own, later), wasBehindSinceNs, nowNs);
         } else if (first.tellsTime() || second.tellsTime()) {
-            // An order that expires too soon can't be brought back.
+            // An order that expires too soon can't be brought back. No stamp settles it: its clocks may have been fast.
             long other = (first.tellsTime() ? first : second).clockOffsetMicros();
             long later = Math.max(own, other);
-            long earliest = between(Math.min(own, other), reachedOffsetMicros, later);
-            follow(Basis.TWO_THAT_DIFFER, earliest, wasBehindSinceNs, nowNs);
+            follow(Basis.TWO_THAT_DIFFER, Math.min(own, other), wasBehindSinceNs, nowNs);
             doubtMicros = later - offsetMicros > AGREE_MICROS ? later - offsetMicros : 0;
         } else if (basis == Basis.OWN_CLOCK) {
             offsetMicros = own;

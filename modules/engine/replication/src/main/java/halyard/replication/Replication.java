@@ -239,13 +239,6 @@ public final class Replication {
         return self.stamps;
     }
 
-    /** Hears how far the matched entries have brought the books' time. Its own stamps tell it nothing new. */
-    public void onBooksTime(int matchedEpoch, long micros, long nowNs) {
-        if (!isPrimary() || matchedEpoch < self.epoch) {
-            self.clock.onReached(micros, nowNs);
-        }
-    }
-
     public AgreedClock clock() {
         return self.clock;
     }

@@ -62,16 +62,6 @@ class AgreedClockTest {
         assertThat(behindMs()).isBetween(1490L, 1510L);
     }
 
-    @Test
-    void afterAStartTheClockThatTheStampsBearOutBeatsOneThatIsALittleSlow() {
-        clock.onReached(rightClock.wallMicros() - 40_000, north.nanoTime());
-        world.runFor(TimeUnit.MINUTES.toNanos(5));
-        hearSouthBehindBy(900);
-
-        assertThat(behindMs()).isBetween(0L, 60L);
-        assertThat(clock.doubtMicros()).isZero();
-    }
-
     @ParameterizedTest
     @ValueSource(longs = {-HOUR_MS, -900, 900, HOUR_MS})
     void afterAStartItTakesThePeersAgreedTimeWhicheverClockIsWrong(long errorMs) {
