@@ -50,8 +50,8 @@ abstract class Connection implements LinkHandler {
     /** Whether it has got far enough to send requests. */
     abstract boolean isLoggedOn();
 
-    /** Whether what is sent now surely has one. */
-    boolean hasGeneration() {
+    /** Whether what is sent now surely has a generation, or follows the answer to the logon. */
+    boolean followsChains() {
         return false;
     }
 
@@ -88,7 +88,7 @@ abstract class Connection implements LinkHandler {
 
     final void submit(Request request) {
         request.isTimed = loop.zone() == port.thread().zone() && port.isServing();
-        request.isOrdered = hasGeneration();
+        request.isOrdered = followsChains();
         venue.sent.add(request);
         unanswered.add(request);
         write(request);

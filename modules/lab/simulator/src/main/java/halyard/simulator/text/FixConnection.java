@@ -53,7 +53,7 @@ final class FixConnection extends Connection {
     }
 
     @Override
-    boolean hasGeneration() {
+    boolean followsChains() {
         return true;
     }
 

@@ -45,7 +45,7 @@ final class Request {
     boolean isQuestion;
     /** Whether its gateway has run, and its connection has been clear, ever since it was sent. */
     boolean isTimed;
-    /** Its connection had a generation, so its gateway remembers what it named. */
+    /** Its gateway remembers what it named, and can tell what came before. */
     boolean isOrdered;
 
     @Nullable

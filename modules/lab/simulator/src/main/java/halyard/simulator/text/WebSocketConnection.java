@@ -50,7 +50,7 @@ final class WebSocketConnection extends Connection {
     }
 
     @Override
-    boolean hasGeneration() {
+    boolean followsChains() {
         return logon.has("generation") || isAccepted;
     }
 
