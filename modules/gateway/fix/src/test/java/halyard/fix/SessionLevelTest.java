@@ -198,6 +198,7 @@ class SessionLevelTest extends SharedVenue {
     void aSecondLogonOfASessionTakesItsPlace() {
         try (var first = venue().trader(NORTH);
                 var second = RawClient.loggedOn(venue().address(NORTH), ACME_KEY, first.session)) {
+            second.send("35=0");
             first.next().has("35=5").says("a later connection has the session");
             second.ask(order("a", 1, venue().newSymbol(), "buy", "1", "5")).has("150=0");
         }

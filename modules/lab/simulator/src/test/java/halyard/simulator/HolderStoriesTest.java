@@ -68,7 +68,7 @@ final class HolderStoriesTest extends PlainScenario {
         }
     }
 
-    /** Each reader confirms all that it gets, for as long as it is let. Some never speak. */
+    /** Each reader confirms all that it gets, for as long as it is let. Some never speak, as if they had broken off. */
     @ParameterizedTest
     @MethodSource("seeds")
     void noFixConnectionConfirmsWhatIsOwedToALaterOne(int seed) {
@@ -76,11 +76,11 @@ final class HolderStoriesTest extends PlainScenario {
         Stream.of(Site.values()).forEach(site -> venue.gateway(site).serveText());
         run(500);
         Stream.of(Site.values()).forEach(site -> connections.add(share(site)));
-        read(Site.NORTH);
+        read(Site.NORTH, true);
         for (int step = 0; step < STEPS; step++) {
             Site site = Site.at(random.nextInt(Site.COUNT));
             switch (random.nextInt(10)) {
-                case 0, 1 -> read(site);
+                case 0, 1 -> read(site, random.nextBoolean());
                 case 2, 3, 4 -> disturb(random, site, 5 + random.nextInt(5));
                 default -> buy(site.ordinal(), random.nextInt(shardCount()));
             }
@@ -88,7 +88,7 @@ final class HolderStoriesTest extends PlainScenario {
         }
         venue.healEverything();
         confirmFor(5000);
-        FixReader last = read(Site.SOUTH);
+        FixReader last = read(Site.SOUTH, true);
         confirmFor(5000);
 
         assertThat(last.heard()).contains("|35=A|").doesNotContain("|35=5|");
@@ -168,16 +168,16 @@ final class HolderStoriesTest extends PlainScenario {
     }
 
     /** Returns once its Logon has been answered, or never will be. */
-    private FixReader read(Site site) {
+    private FixReader read(Site site, boolean speaks) {
         var reader = new FixReader(venue, site, site.ordinal(), "");
         for (int waitedMs = 0; waitedMs < 5000 && !reader.isAnswered() && !reader.isLoggedOut(); waitedMs += 10) {
             confirmFor(10);
         }
         if (reader.isAnswered()) {
             delivered.addAll(holder == null ? List.of() : holder.clientIds());
-            holder = reader;
+            holder = speaks ? reader : null;
         }
-        if (readers.isEmpty() || orders % 2 == 0) {
+        if (speaks) {
             readers.add(reader);
         }
         return reader;
