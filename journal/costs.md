@@ -31,6 +31,7 @@ All figures are from 32 shared vCPUs, at a load average of 70 to 170.
 | **The parallel collector, and huge pages** | 5.6 to 5.9 µs, and 0.98 to 1.03 against itself in six runs. The two changes were not tried apart. Pauses aren't the thread's CPU time, and the order path makes no garbage. |
 | Compiling in the background | Against itself a turn was 0.97, 0.93 and 0.89. In a short run the engine's stages were 1.04 to 1.10, and 20% dearer: a starved compiler leaves a build half warm. |
 | **Waiting for the compiler** (`-Xbatch`) | 1.01, 0.97 and 0.98. Warmth then depends only on the count of actions. It takes a third longer. |
+| Waiting only for the optimizing compiler, or compiling later | One stage took 54 to 64 s at a load average of 110, against 59. Not kept. |
 | 45 rounds, after 30 of warm-up | Enough for the steady stages: 0.97 to 1.05, and once 1.10 for the standby. The indexer was 0.85 to 1.17, since its first batch fell in the measured part. So it gets 200, after 100. |
 | The default memory for IDs | Not run: its indexer would wait for most of a million actions. With an eighth of it, a run has about six batches. |
 
@@ -53,7 +54,7 @@ A loop of about 1,200 dependent cycles was planted in the baseline's matcher. Th
 
 ## 0.5.0 against 0.4.0
 
-This is before any work on speed. Session holders, names, agreed clocks and the new reports made no stage measurably dearer.
+This is before any work on speed. Session holders, names, agreed clocks and the new reports made no stage measurably dearer. The indexer's 1.08s are noise: with 600 rounds it was 1.02 and 1.04, and its module hasn't changed.
 
 | flow | gateway | turn | sequencer | standby | matcher | repeat | indexer | a repeat, in new actions |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
