@@ -66,8 +66,8 @@ final class Seats {
         venue.gateways.forEach(gateway -> gateway.giveFile(venue.venue));
     }
 
-    static boolean isOlder(Venue file, Venue other) {
-        return Arrays.stream(Site.values()).anyMatch(site -> file.tenancyOf(0, site) < other.tenancyOf(0, site));
+    static boolean isOlder(Venue one, Venue than) {
+        return Arrays.stream(Site.values()).anyMatch(site -> one.tenancyOf(0, site) < than.tenancyOf(0, site));
     }
 
     /** Leads a process's dials to the tenants that a file names. */
