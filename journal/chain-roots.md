@@ -15,12 +15,15 @@ An ID *means* an order if it is that order's new, or an amendment journaled behi
 
 A connection remembers, for its amendments that have no ack, the ID that began the chain: the *root* (`session/ChainRoots`). It counts its requests in their attempt tags. The primary applies `shardprotocol/NamingRule` in the step that sequences the request, and journals the first ID, as before.
 
-1. Without a root, the request takes what its reference means. A first ID that the client gives replaces the reference.
+1. Without a root, the request takes what its reference means. A first ID that the client gives replaces the reference, and no link applies to it.
 2. With one, it takes the reference's order if this session sent that ID before this request.
 3. Otherwise it takes the root's order, if this session sent the root before naming it, and the reference means no other order.
 4. If neither ID means anything there is no order, and a cancel reserves the root. Any other case is invalid, and touches nothing.
 
 An action was sent *before* if it lies ahead of the connection's generation in the journal, or has a lower count. The sequencer's ring keeps a text action's sender, and an amendment's order, so a pipeline needs no matcher.
+
+A WebSocket client's own tags can't be counted. While its connection holds the session, though, every ordered action past the generation came through it. So one was read before a request if it lies at or under the position that the gateway knew then, or bears the very tag that the gateway had noted for its ID.
+That is enough for the reference. For the root, the connection must also have seen no other use of it since it was named.
 
 ## What was tried
 
@@ -33,7 +36,9 @@ The rule was first searched in a model, with two connections, five requests, she
 | Let an amendment that met no order lead on to a later new, as in 0.4.0. | The same. |
 | Reserve the root whenever neither ID means anything. | If the client has given the root to another order that is still on its way, that order is cancelled as it arrives. The connection now says that it has seen the root again, and the request is invalid. |
 | Order a cancel's ID like any other. | A cancel can pass a change of connections, so its tag may be of another count. It never counts as earlier, and nor does a sharer's action or a quote. |
-| Compare a WebSocket client's own tags while they rise. | A random tag may fall only after a rooted cancel has left. So a request with its own tag leaves no link, and may not reuse a chain's ID with a tag that the gateway has given. |
+| Compare a WebSocket client's own tags while they rise. | A random tag may fall only after a rooted cancel has left. So such tags are compared only for equality, and a request may not reuse a chain's ID with a tag that the gateway has given. |
+| Keep no link for a request with its own tag. | 0.4.0's Python library tags everything, and gives no first ID while a replace is in flight. Its cancel behind a rejected replace got `reserved`, and the order stayed open. An invalid request left a link all the same, which then hid an acked ID. |
+| Let `first_id` merely stand in for `ref_id`. | A failed amendment that had the same ID made it ambiguous, and the answer asked for what had been given. |
 | Let FIX take a first ID from its reports before it looks for a link. | The report may be of another session's use of that ID. The link now comes first. |
 | Keep no link for a message that FIX resends after a logon. | A cancel behind a replace that was lost with its gateway would miss its order. It leaves a link, which ends if its root is sent again. |
 
@@ -64,5 +69,7 @@ The simulator's `ChainAudit` judges each amendment by the order in which its cli
 
 - Over HTTP, or after a reconnect, a failed ID names no order. The ack says that nothing was cancelled, but the client must then give the first ID.
 - A client that resends a shed new, and then names a replace from before that resend, is told that the chain is ambiguous. The venue can't tell a resend from another order.
+- If a failed amendment has the ID of another session's order, a request that names it on that connection is ambiguous without `first_id`. Either order may be meant.
+- A connection keeps its client's tags for 256 new orders, in 2 KiB. A chain behind a failed replace is ambiguous if its root is older than those and has no ack yet.
 - A request that itself names a reused ID reaches the order that the journal has under it. Nothing can know better.
 - A binary action pays a test of a null, as before. A FIX or WebSocket order takes one more place in the ring, and a hash lookup while its connection has an amendment with no ack. None of that has been timed.

@@ -9,7 +9,7 @@ import halyard.orders.MalformedDataException;
 /** How a text client named an order. {@link NamingRule} says which order that is. Mutable and reused. */
 public final class Naming {
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = 56 + 3 * ClientId.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 72 + 3 * ClientId.MAX_ENCODED_LENGTH;
 
     private static final int IS_FIRST_ID = 1;
     private static final int HAS_ROOT = 2;
@@ -40,6 +40,14 @@ public final class Naming {
     public int rootTag;
 
     public int ownTag;
+
+    // Only if the client gives its own tags, which can't be counted. Otherwise they are 0.
+    /** The shard was at least here when this request was read. */
+    public long readPosition;
+    /** The client's tag on a use of the reference that was read before this request. */
+    public int referenceClientTag;
+    /** The same for the root, before it was named. */
+    public int rootClientTag;
 
     /** The first ID of the order that the gateway checked a replace's terms against, or empty. */
     public final ClientId checked = new ClientId();
@@ -88,6 +96,9 @@ public final class Naming {
         oldestTag = other.oldestTag;
         rootTag = other.rootTag;
         ownTag = other.ownTag;
+        readPosition = other.readPosition;
+        referenceClientTag = other.referenceClientTag;
+        rootClientTag = other.rootClientTag;
         checked.set(other.checked);
         checkedNoOrder = other.checkedNoOrder;
     }
@@ -108,6 +119,9 @@ public final class Naming {
             out.writeWord(oldestTag, Integer.BYTES);
             out.writeWord(rootTag, Integer.BYTES);
             out.writeWord(ownTag, Integer.BYTES);
+            out.writeWord(readPosition, Long.BYTES);
+            out.writeWord(referenceClientTag, Integer.BYTES);
+            out.writeWord(rootClientTag, Integer.BYTES);
         }
         if (!checked.isEmpty()) {
             checked.write(out);
@@ -131,6 +145,9 @@ public final class Naming {
             oldestTag = (int) in.readWord(Integer.BYTES);
             rootTag = (int) in.readWord(Integer.BYTES);
             ownTag = (int) in.readWord(Integer.BYTES);
+            readPosition = in.readWord(Long.BYTES);
+            referenceClientTag = (int) in.readWord(Integer.BYTES);
+            rootClientTag = (int) in.readWord(Integer.BYTES);
         }
         checked.clear();
         if ((flags & HAS_CHECKED) != 0) {

@@ -1,5 +1,6 @@
 package halyard.shardprotocol;
 
+import halyard.orders.Action;
 import halyard.orders.ClientId;
 
 /**
@@ -29,7 +30,7 @@ public final class NamingRule {
         if (named.kind == Meaning.Kind.PENDING) {
             return Resolution.PENDING;
         }
-        if (!naming.hasRoot() || (named.isOrder() && wasSentBefore(named, naming.ownTag, naming, journal))) {
+        if (!naming.hasRoot() || (named.isOrder() && referenceCounts(naming, journal))) {
             return take(named, naming.reference, naming, firstId);
         }
         findRoot(naming, journal, rooted);
@@ -37,8 +38,7 @@ public final class NamingRule {
             return Resolution.PENDING;
         }
         boolean followsRoot = rooted.isOrder()
-                ? (naming.rootIsFirstId || wasSentBefore(rooted, naming.rootTag, naming, journal))
-                        && (!named.isOrder() || named.firstId.equals(rooted.firstId))
+                ? rootCounts(naming, journal) && (!named.isOrder() || named.firstId.equals(rooted.firstId))
                 // A cancel would reserve a reused root, and so end the other order as that arrives.
                 : !named.isOrder() && !naming.rootIsReused;
         return followsRoot ? take(rooted, naming.root, naming, firstId) : Resolution.AMBIGUOUS;
@@ -60,6 +60,25 @@ public final class NamingRule {
         } else {
             journal.findMeaning(naming.root, true, out);
         }
+    }
+
+    private boolean referenceCounts(Naming naming, Journal journal) {
+        return wasSentBefore(named, naming.ownTag, naming, journal)
+                || wasReadBefore(named, naming.referenceClientTag, naming, journal);
+    }
+
+    private boolean rootCounts(Naming naming, Journal journal) {
+        return naming.rootIsFirstId
+                || wasSentBefore(rooted, naming.rootTag, naming, journal)
+                || (!naming.rootIsReused && wasReadBefore(rooted, naming.rootClientTag, naming, journal));
+    }
+
+    /** Whether the connection read it before this request. While it holds the session, no successor's action is here. */
+    private static boolean wasReadBefore(Meaning action, int clientTag, Naming naming, Journal journal) {
+        return naming.session == action.session
+                && naming.generation == journal.generationOf(naming.session)
+                && (action.position <= naming.readPosition
+                        || (clientTag != Action.NO_ATTEMPT && action.attemptTag == clientTag));
     }
 
     /** Past its logon's position, a connection that has no rank or has been passed can't tell what is its successor's. */

@@ -285,6 +285,38 @@ class OrderNamesTest {
         assertThat(link.ambiguous).isOne();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aClientsOwnTagShowsWhichUseOfTheRootWasNamed(Age age) {
+        sendWithClientTag(order("root"), 700);
+        reach(age);
+        Naming naming = rooted("shed", "root");
+        naming.rootClientTag = 700;
+
+        assertThat(openAfterCancel(naming)).containsExactly("a", "z");
+    }
+
+    @Test
+    void aUseWithAnotherTagThatCameAfterTheRequestWasReadDoesNot() {
+        sendWithClientTag(order("root"), 701);
+        Naming naming = rooted("shed", "root");
+        naming.rootClientTag = 700;
+        naming.readPosition = 1;
+
+        assertRefused(naming, "a", "z", "root");
+    }
+
+    @Test
+    void norDoesASuccessorsWhateverItsTagAndPosition() {
+        Naming naming = rooted("shed", "root");
+        naming.rootClientTag = 700;
+        naming.readPosition = Long.MAX_VALUE;
+        link.generation++;
+        sendWithClientTag(order("root"), 700);
+
+        assertRefused(naming, "a", "z", "root");
+    }
+
     private void reach(Age age) {
         if (age != Age.UNMATCHED) {
             world.runFor(100 * MS);
@@ -315,6 +347,11 @@ class OrderNamesTest {
     }
 
     /** Its root counts as named just now, and it as the request after that. */
+    private void sendWithClientTag(Action action, int tag) {
+        action.attemptTag = tag;
+        link.submit(action, Naming.of(action.refId));
+    }
+
     private Naming rooted(String id, String root) {
         Naming naming = named(id);
         naming.root.setText(root);

@@ -122,7 +122,7 @@ class ChainRootsTest {
     }
 
     @Test
-    void aClientsOwnTagLeavesNoLinkAndMayNotPassForAnEarlierOne() {
+    void aClientsOwnTagLeavesALinkButMayNotPassForAnEarlierOne() {
         Action counted = replace("b", "a");
         chains.note(counted, null);
         Action reuse = order("a");
@@ -134,11 +134,24 @@ class ChainRootsTest {
         assertThat(chains.wouldPassForEarlier(tagged)).isFalse();
         chains.note(tagged, null);
 
-        assertThat(ask("b").hasRoot()).isFalse();
+        assertThat(ask("b").root).hasToString("a");
+        assertThat(ask("b").referenceClientTag).isEqualTo(tagged.attemptTag);
     }
 
     @Test
-    void norDoesASharersRequest() {
+    void aRootKeepsTheClientsTagFromBeforeItWasNamed() {
+        Action order = order("a");
+        order.attemptTag = 7;
+        chains.note(order, null);
+        chains.note(replace("b", "a"), null);
+        order.attemptTag = 8;
+        chains.note(order, null);
+
+        assertThat(ask("b").rootClientTag).isEqualTo(7);
+    }
+
+    @Test
+    void aSharersRequestLeavesNoLink() {
         isSharer = true;
 
         chains.note(replace("b", "a"), null);
@@ -176,6 +189,7 @@ class ChainRootsTest {
                 SessionKey.of(firm, 1),
                 () -> generation,
                 () -> LogonPositions.NONE,
+                instrument -> 0,
                 () -> isSharer,
                 budget,
                 new SplittableRandom(firm));

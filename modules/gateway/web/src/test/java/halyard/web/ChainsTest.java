@@ -10,10 +10,13 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChainsTest extends VenueTest {
     private static final String TERMS = "'price':2,'quantity':5";
+    private static final String OFF_TICK = "'price':'1.00001','quantity':5";
+    private static final String EXPIRED = TERMS + ",'deadline_ns':'1','resubmission':false";
 
     @Test
     void anyIdOfTheChainNamesTheOrderAtAnyGateway() {
@@ -57,6 +60,71 @@ class ChainsTest extends VenueTest {
 
             assertHas(nextAck(stream), "{'outcome':'rested'}");
             assertHas(nextAck(stream), "{'outcome':'cancelled','ref_id':'a'}");
+        }
+    }
+
+    @Test
+    void aFirstIdPassesTheLinkOfAFailedReplaceThatHadThatId() {
+        north.place(120, "I3", "x", "buy", "5", "1");
+        try (Stream stream = north.stream("'generation':'1','session':120")) {
+            stream.sendAnything(with(order(120, "I3", "a", "buy", "5", "1"), "'type':'new'"));
+            nextAck(stream);
+            stream.sendAnything(with(action(120, "x", "a"), "'type':'replace'," + EXPIRED));
+            assertHas(nextAnswer(stream), "{'type':'reject'}");
+
+            stream.sendAnything(with(action(120, "c", "x"), "'type':'cancel'"));
+            assertThat(nextAnswer(stream).toString()).contains("ambiguous");
+            stream.sendAnything(with(action(120, "c", "x"), "'type':'cancel','first_id':'x'"));
+            assertHas(nextAnswer(stream), "{'outcome':'cancelled','ref_id':'x'}");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"121,I3,x", "122,TYPO,x", "123,I3,b"})
+    void aTaggedClientsFailedReplaceDoesNotHideAnIdThatWasAcked(int account, String symbol, String id) {
+        try (Stream stream = north.stream("'generation':'1','session':" + account)) {
+            stream.sendAnything(with(order(account, "I3", "a", "buy", "5", "1"), "'type':'new','attempt_tag':9"));
+            stream.sendAnything(with(order(account, "I3", "x", "buy", "5", "1"), "'type':'new','attempt_tag':8"));
+            stream.sendAnything(with(action(account, "b", "x"), "'type':'replace','attempt_tag':7," + TERMS));
+            for (int i = 0; i < 3; i++) {
+                nextAck(stream);
+            }
+            stream.sendAnything(with(
+                    action(account, id, "a").replace("I3", symbol), "'type':'replace','attempt_tag':6," + OFF_TICK));
+            assertHas(nextAnswer(stream), "{'type':'invalid'}");
+
+            stream.sendAnything(with(action(account, "c", id), "'type':'cancel','attempt_tag':5"));
+            assertHas(nextAnswer(stream), "{'outcome':'cancelled','ref_id':'x'}");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"124,true,true", "125,true,false", "126,false,true", "127,false,false"})
+    void aTaggedCancelBehindAFailingReplaceReachesItsOrder(int account, boolean awaitsNew, boolean isInvalid) {
+        try (Stream stream = north.stream("'generation':'1','session':" + account)) {
+            stream.sendAnything(with(order(account, "I3", "a", "buy", "5", "1"), "'type':'new','attempt_tag':9"));
+            if (awaitsNew) {
+                nextAck(stream);
+            }
+            stream.sendAnything(with(
+                    action(account, "b", "a"), "'type':'replace','attempt_tag':8," + (isInvalid ? OFF_TICK : EXPIRED)));
+            stream.sendAnything(with(action(account, "c", "b"), "'type':'cancel','attempt_tag':7,'request':'77'"));
+
+            assertHas(answerTo(stream, "77"), "{'outcome':'cancelled','ref_id':'a'}");
+        }
+    }
+
+    @Test
+    void butNotAnotherOrderThatHasSinceTakenItsRootEvenWithTheSameTag() {
+        try (Stream stream = north.stream("'generation':'1','session':128")) {
+            String order = with(order(128, "I3", "a", "buy", "5", "1"), "'type':'new','attempt_tag':9");
+            stream.sendAnything(with(order, "'deadline_ns':'1','resubmission':false"));
+            stream.sendAnything(with(action(128, "b", "a"), "'type':'replace','attempt_tag':8," + EXPIRED));
+            stream.sendAnything(order);
+            assertHas(nextAck(stream), "{'outcome':'rested'}");
+            stream.sendAnything(with(action(128, "c", "b"), "'type':'cancel','attempt_tag':7,'request':'77'"));
+
+            assertThat(answerTo(stream, "77").toString()).contains("ambiguous");
         }
     }
 
@@ -171,6 +239,15 @@ class ChainsTest extends VenueTest {
 
     private static JsonNode nextAck(Stream stream) {
         return stream.await(message -> message.get("type").asText().equals("ack"));
+    }
+
+    private static JsonNode nextAnswer(Stream stream) {
+        return stream.await(message ->
+                List.of("ack", "reject", "invalid").contains(message.get("type").asText()));
+    }
+
+    private static JsonNode answerTo(Stream stream, String request) {
+        return stream.await(message -> message.path("request").asText().equals(request));
     }
 
     private static String action(int account, String id, String refId) {

@@ -20,6 +20,7 @@ import halyard.web.json.Requests;
 import halyard.web.json.Risk;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the messages of a WebSocket that has logged on into calls on its session. */
 final class SocketRequests {
@@ -149,7 +150,7 @@ final class SocketRequests {
             noteInvalid(kind, fields);
             throw problem;
         }
-        Naming naming = session.chains.note(attempt.action(), null);
+        Naming naming = note(attempt.action(), fields);
         session.submit(request, attempt.action(), attempt.resubmission(), withOwnExpiry(deadline, ownExpiryNs), naming);
         // An order that is read before its own deadline shows that the queue is short enough for its client.
         boolean isLate = deadline.isShed() && !kind.isUrgent() && ownExpiryNs <= connection.peer.clockNs();
@@ -171,8 +172,14 @@ final class SocketRequests {
         if (names.clientId.isEmpty() || names.refId.isEmpty()) {
             session.chains.onOtherUse(names);
         } else {
-            session.chains.note(names, null);
+            note(names, fields);
         }
+    }
+
+    private @Nullable Naming note(Action action, Fields fields) {
+        return action.hasRef() && fields.optional(Field.FIRST_ID) != null
+                ? session.chains.noteByFirstId(action)
+                : session.chains.note(action, null);
     }
 
     private static int attemptTag(Fields fields) {

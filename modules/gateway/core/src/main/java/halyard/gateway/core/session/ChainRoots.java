@@ -2,6 +2,7 @@ package halyard.gateway.core.session;
 
 import halyard.gateway.core.orders.Name;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.SessionKey;
 import halyard.shardprotocol.Naming;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -36,6 +38,7 @@ public final class ChainRoots {
 
     /**
      * @param namedAt the count of the request that named it
+     * @param clientTag of the new order that had its ID then, if the client gave one
      * @param logon the positions that are known to lie before that request
      * @param usesBefore how often its ID had been given by then
      * @param isResent that request was first sent on an earlier connection, so no count tells it from a reuse
@@ -44,6 +47,7 @@ public final class ChainRoots {
             Name name,
             boolean isFirstId,
             long namedAt,
+            int clientTag,
             LogonPositions logon,
             Uses uses,
             long usesBefore,
@@ -52,6 +56,9 @@ public final class ChainRoots {
             return uses.given != usesBefore;
         }
     }
+
+    /** @param clientTag of the request that is likeliest to have the amendment's ID in the journal, if the client gave one */
+    private record Link(Root root, int clientTag) {}
 
     /** Of an ID, for as long as it is some link's root. */
     private static final class Uses {
@@ -62,6 +69,9 @@ public final class ChainRoots {
     private final int session;
     private final LongSupplier generation;
     private final Supplier<LogonPositions> logonPositions;
+    /** Of an instrument's shard. */
+    private final IntToLongFunction knownPosition;
+
     private final BooleanSupplier sendsAsSharer;
     private final FairBudget budget;
     private final long seed;
@@ -69,11 +79,13 @@ public final class ChainRoots {
     private final int firstTag;
 
     /** By the amendment's own ID, oldest first. */
-    private final Map<Name, Root> links = new LinkedHashMap<>();
+    private final Map<Name, Link> links = new LinkedHashMap<>();
 
     private final Map<Name, Uses> usesOfRoots = new HashMap<>();
     private final Naming ofNewOrder = new Naming();
     private long count;
+    /** Null until the client gives a tag of its own. */
+    private @Nullable RecentOrderTags clientTags;
     /** Whether any name in the tables may have {@link #ANY_SCOPE}. */
     private boolean hasVagueNames;
 
@@ -81,12 +93,14 @@ public final class ChainRoots {
             int session,
             LongSupplier generation,
             Supplier<LogonPositions> logonPositions,
+            IntToLongFunction knownPosition,
             BooleanSupplier sendsAsSharer,
             FairBudget budget,
             RandomGenerator random) {
         this.session = session;
         this.generation = generation;
         this.logonPositions = logonPositions;
+        this.knownPosition = knownPosition;
         this.sendsAsSharer = sendsAsSharer;
         this.budget = budget;
         seed = random.nextLong();
@@ -99,23 +113,28 @@ public final class ChainRoots {
 
     /**
      * Call it for each order and amendment as it is read, whatever becomes of it. One that has no attempt tag gets the
-     * connection's count. A client that gives its own tags has to give first IDs too.
+     * connection's count.
      *
      * @param firstId of the order that a report has shown its reference to mean, if any
      * @return what to submit it with. For a new order that only says whether it may be a root.
      */
     public @Nullable Naming note(Action action, @Nullable ClientId firstId) {
-        return note(action, firstId, false);
+        return note(action, linkOfReference(action), firstId, false);
+    }
+
+    /** The same for an amendment whose reference is a first ID by its client's word. No link then stands in its way. */
+    public @Nullable Naming noteByFirstId(Action action) {
+        return note(action, null, null, false);
     }
 
     /** The same for a FIX message that was first sent on an earlier connection. */
     public @Nullable Naming noteResent(Action action) {
-        return note(action, null, true);
+        return note(action, linkOfReference(action), null, true);
     }
 
     /** For a question about the order that an ID means. */
     public Naming ask(Action scope, ClientId id, @Nullable ClientId firstId) {
-        return naming(scope, id, firstId, rootOf(scope, id));
+        return naming(scope, id, firstId, linkOf(scope, id));
     }
 
     /** Whether a client's own tag would make this new use of a chain's ID pass for an earlier one. */
@@ -161,30 +180,43 @@ public final class ChainRoots {
         List.copyOf(links.keySet()).forEach(this::unlink);
     }
 
-    private @Nullable Naming note(Action action, @Nullable ClientId firstId, boolean isResent) {
+    private @Nullable Naming note(Action action, @Nullable Link via, @Nullable ClientId firstId, boolean isResent) {
         boolean isCounted = action.attemptTag == Action.NO_ATTEMPT;
-        Root root = action.hasRef() ? rootOf(action, action.refId) : null;
-        Naming naming = action.hasRef() ? naming(action, action.refId, firstId, root) : null;
+        if (!isCounted) {
+            noteClientTag(action);
+        }
+        Naming naming = action.hasRef() ? naming(action, action.refId, firstId, via) : null;
         // A sharer's amendments never count as earlier, so a root would only refuse those that were sequenced.
-        if (naming != null
-                && isCounted
-                && !sendsAsSharer.getAsBoolean()
-                && (root != null || !action.refId.equals(action.clientId))) {
-            link(action, root != null ? root : newRoot(action, naming, isResent));
+        if (naming != null && !sendsAsSharer.getAsBoolean() && (via != null || !action.refId.equals(action.clientId))) {
+            link(action, via != null ? via.root : newRoot(action, naming, isResent));
         } else {
             onOtherUse(action);
         }
         if (isCounted) {
             action.attemptTag = tagOf(count++);
         }
-        return naming == null && isCounted ? ofNewOrder : naming;
+        return naming == null ? ofNewOrder : naming;
     }
 
-    private Naming naming(Action scope, ClientId reference, @Nullable ClientId firstId, @Nullable Root root) {
+    private void noteClientTag(Action action) {
+        if (clientTags == null) {
+            clientTags = new RecentOrderTags(seed);
+        }
+        if (action.kind == ActionKind.NEW) {
+            clientTags.note(action);
+        }
+    }
+
+    private int clientTagOfOrder(Action scope, ClientId id, int otherwise) {
+        return clientTags == null ? otherwise : clientTags.tagOf(scope, id, otherwise);
+    }
+
+    private Naming naming(Action scope, ClientId reference, @Nullable ClientId firstId, @Nullable Link via) {
         // With a link, the report may be of another session's use of the ID.
-        Naming naming = Naming.of(firstId != null && root == null ? firstId : reference);
-        naming.isFirstId = firstId != null && root == null;
-        if (root != null) {
+        Naming naming = Naming.of(firstId != null && via == null ? firstId : reference);
+        naming.isFirstId = firstId != null && via == null;
+        if (via != null) {
+            Root root = via.root;
             naming.root.set(root.name.id);
             naming.rootIsFirstId = root.isFirstId;
             naming.rootIsReused = root.isReused();
@@ -194,29 +226,40 @@ public final class ChainRoots {
             naming.oldestTag = tagOf(oldestCount());
             naming.rootTag = tagOf(Math.max(root.namedAt, oldestCount()));
             naming.ownTag = tagOf(count);
+            if (clientTags != null && scope.instrument != ANY_SCOPE) {
+                naming.readPosition = knownPosition.applyAsLong(scope.instrument);
+                naming.referenceClientTag = via.clientTag;
+                naming.rootClientTag = root.clientTag;
+            }
         }
         return naming;
     }
 
-    private @Nullable Root rootOf(Action scope, ClientId id) {
-        Root root = links.isEmpty() ? null : links.get(nameOf(scope, id));
-        if (root == null && hasVagueNames) {
-            root = links.getOrDefault(vagueNameOf(scope.account, id), links.get(vagueNameOf(ANY_SCOPE, id)));
+    private @Nullable Link linkOfReference(Action action) {
+        return action.hasRef() ? linkOf(action, action.refId) : null;
+    }
+
+    private @Nullable Link linkOf(Action scope, ClientId id) {
+        Link link = links.isEmpty() ? null : links.get(nameOf(scope, id));
+        if (link == null && hasVagueNames) {
+            link = links.getOrDefault(vagueNameOf(scope.account, id), links.get(vagueNameOf(ANY_SCOPE, id)));
         }
-        return root != null && root.isResent && root.isReused() ? null : root;
+        return link != null && link.root.isResent && link.root.isReused() ? null : link;
     }
 
     private Root newRoot(Action amendment, Naming naming, boolean isResent) {
         Name name = nameOf(amendment, naming.reference.copy());
         Uses uses = usesOfRoots.computeIfAbsent(name, absent -> new Uses());
-        return new Root(name, naming.isFirstId, count, logonPositions.get(), uses, uses.given, isResent);
+        int clientTag = clientTagOfOrder(amendment, name.id, Action.NO_ATTEMPT);
+        return new Root(name, naming.isFirstId, count, clientTag, logonPositions.get(), uses, uses.given, isResent);
     }
 
     private void link(Action amendment, Root root) {
         root.uses.links++;
         onOtherUse(amendment);
         hasVagueNames = root.name.instrument == ANY_SCOPE || (hasVagueNames && !links.isEmpty());
-        links.put(nameOf(amendment, amendment.clientId.copy()), root);
+        int clientTag = clientTagOfOrder(amendment, amendment.clientId, amendment.attemptTag);
+        links.put(nameOf(amendment, amendment.clientId.copy()), new Link(root, clientTag));
         budget.add(SessionKey.firm(session), 1);
         if (links.size() > MAX_LINKS || (links.size() > ASSURED_LINKS && budget.isOver(SessionKey.firm(session)))) {
             unlink(links.keySet().iterator().next());
@@ -232,11 +275,11 @@ public final class ChainRoots {
     }
 
     private void unlink(Name name) {
-        Root root = links.remove(name);
-        if (root != null) {
+        Link link = links.remove(name);
+        if (link != null) {
             budget.add(SessionKey.firm(session), -1);
-            if (--root.uses.links == 0) {
-                usesOfRoots.remove(root.name);
+            if (--link.root.uses.links == 0) {
+                usesOfRoots.remove(link.root.name);
             }
         }
     }

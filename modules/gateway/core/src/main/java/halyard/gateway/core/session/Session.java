@@ -107,6 +107,7 @@ public final class Session {
                 key,
                 tenure::generation,
                 tenure::logonPositions,
+                instrument -> core.shardOf(instrument).knownPosition(),
                 () -> tenure.generation() == Generation.NONE && tenure.barTo(ActionKind.REPLACE) == null,
                 core.context.limits().chainLinks,
                 core.context.loop().random());
