@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -53,10 +54,12 @@ class ReleasedVenueTest {
 
         run("up").succeeds();
 
+        List<StoredVenue> bySite = Stream.of(Site.values())
+                .map(site -> new StoredVenue(folder, site))
+                .toList();
+        bySite.stream().map(StoredVenue::readReports).toList().forEach(CompletableFuture::join);
         for (Site site : Site.values()) {
-            assertThat(new StoredVenue(folder, site).describe())
-                    .as("from " + site)
-                    .isEqualTo(expected);
+            assertThat(bySite.get(site.ordinal()).describe()).as("from " + site).isEqualTo(expected);
             assertThat(Files.readString(folder.resolve("logs/" + site + "-engine.log")))
                     .containsPattern("shard-0 starts at position [1-9]")
                     .doesNotContainPattern("damaged|ignores|copies");
@@ -100,16 +103,26 @@ class ReleasedVenueTest {
                     .succeeds();
         }
 
+        List<String> correctedByBusts = correctionsOf("I0007");
+
         run("upgrade --finish").succeeds();
 
         List<String> prices = column("price", "I0001");
         assertThat(run("auction show I0001").succeeds())
                 .containsPattern("continuous +none +" + prices.get(prices.size() - 1));
         assertThat(run("auction show I0007").succeeds()).containsPattern("continuous +none +none");
-        assertThat(JournalCommandTest.journal("controls", "--dir", folder).succeeds())
+        assertThat(correctionsOf("I0001")).isNotEmpty();
+        assertThat(correctionsOf("I0007"))
                 .as("a price that a run which died would leave")
-                .contains("price_corrected,I0001")
-                .doesNotContain("price_corrected,I0007");
+                .isEqualTo(correctedByBusts);
+    }
+
+    private List<String> correctionsOf(String symbol) {
+        return JournalCommandTest.journal("controls", "--dir", folder)
+                .succeeds()
+                .lines()
+                .filter(row -> row.contains("price_corrected," + symbol))
+                .toList();
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,8 @@ import java.util.Properties;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
@@ -49,6 +52,7 @@ final class StoredVenue {
 
     private final Path folder;
     private final Site site;
+    private final Map<Integer, CompletableFuture<List<String>>> reportsByFirm = new HashMap<>();
 
     StoredVenue(Path folder, Site site) {
         this.folder = folder;
@@ -71,8 +75,9 @@ final class StoredVenue {
         Map<String, BookSnapshot> books = books();
         books.forEach((symbol, book) -> lines.add(words("book", symbol, book.sequence(), book.bids(), book.asks())));
         describeFeed(books, lines);
+        readReports().join();
         for (int firm : FIRMS) {
-            describeReports(firm, lines);
+            lines.addAll(Objects.requireNonNull(reportsByFirm.get(firm)).join());
             try (HalyardClient client = builder(firm).connect()) {
                 client.openOrders().join().stream()
                         .map(order -> words(
@@ -93,6 +98,24 @@ final class StoredVenue {
             }
         }
         return lines;
+    }
+
+    /** A quiet session saves its positions only every ten seconds, so all readers wait for that together. */
+    CompletableFuture<Void> readReports() {
+        for (int firm : FIRMS) {
+            reportsByFirm.computeIfAbsent(
+                    firm,
+                    unused -> CompletableFuture.supplyAsync(
+                            () -> {
+                                try {
+                                    return describeReports(firm);
+                                } catch (IOException | InterruptedException e) {
+                                    throw new CompletionException(e);
+                                }
+                            },
+                            task -> new Thread(task).start()));
+        }
+        return CompletableFuture.allOf(reportsByFirm.values().toArray(CompletableFuture[]::new));
     }
 
     ClientBuilder builder(int firm) throws IOException {
@@ -197,27 +220,34 @@ final class StoredVenue {
         }
     }
 
-    private void describeReports(int firm, List<String> lines) throws IOException, InterruptedException {
+    private List<String> describeReports(int firm) throws IOException, InterruptedException {
         var saved = new AtomicReference<>(Cursors.NONE);
         builder(firm).onSave(saved::set).connect().close();
-        List<Long> latest = reportNumbersOf(saved.getAndSet(Cursors.NONE));
+        List<Cursors.Shard> now = shardsOf(saved.getAndSet(Cursors.NONE));
         Queue<String> heard = new ConcurrentLinkedQueue<>();
-        try (HalyardClient client = builder(firm)
+        HalyardClient client = builder(firm)
                 .resumeFrom(Cursors.parse(Files.readString(cursorsFile("firm-" + firm))))
                 .onSave(saved::set)
                 .onFill(fill -> heard.add(line(fill)))
                 .onCancel(gone -> heard.add(words("cancelled", gone.clientId(), gone.cause())))
-                .connect()) {
-            await(() -> reportNumbersOf(saved.get()).equals(latest));
-            lines.add(words("reports", firm, latest));
+                .connect();
+        try (client) {
+            await(() -> now.size()
+                    == shardsOf(saved.get()).stream()
+                            .filter(cursor ->
+                                    cursor.position() >= now.get(cursor.shard()).position())
+                            .count());
         }
-        heard.stream().sorted().forEach(lines::add);
+        List<Long> numbers =
+                shardsOf(saved.get()).stream().map(Cursors.Shard::number).toList();
+        return Stream.concat(
+                        Stream.of(words("reports", firm, numbers)),
+                        heard.stream().sorted())
+                .toList();
     }
 
-    private static List<Long> reportNumbersOf(@Nullable Cursors cursors) {
-        return Objects.requireNonNull(cursors).shards().stream()
-                .map(Cursors.Shard::number)
-                .toList();
+    private static List<Cursors.Shard> shardsOf(@Nullable Cursors cursors) {
+        return Objects.requireNonNull(cursors).shards();
     }
 
     private Path cursorsFile(String name) {
