@@ -137,10 +137,23 @@ final class FakeLink extends Inlet implements Link {
     public void close() {
         if (state == State.CONNECTING || state == State.OPEN) {
             flush();
-            out.signal(Packet.Kind.CLOSE);
-            enter(State.CLOSING);
-            loop.post(this);
+            hangUp();
         }
+    }
+
+    /** A dial that is still under way fails too, as a real one does at its handshake. */
+    void onAddressMoved() {
+        if (state == State.CONNECTING && peer == null) {
+            hangUp();
+        } else {
+            reset();
+        }
+    }
+
+    private void hangUp() {
+        out.signal(Packet.Kind.CLOSE);
+        enter(State.CLOSING);
+        loop.post(this);
     }
 
     @Override

@@ -254,7 +254,7 @@ public final class FakeLoop implements Loop {
         redirect = latest;
         allLinks()
                 .filter(link -> !latest.apply(link.address).equals(link.address))
-                .forEach(FakeLink::reset);
+                .forEach(FakeLink::onAddressMoved);
     }
 
     @Override

@@ -54,8 +54,8 @@ final class WithdrawnAccountTest extends MarketScenario {
     @ValueSource(strings = {"TLWB", "WTLB", "TWLB", "TWBL", "WTLGB", "WTGLWB"})
     void everyReaderHasBothAFillAndItsBust(String story) {
         String first = "";
-        for (char step : story.toCharArray()) {
-            switch (step) {
+        for (int step = 0; step < story.length(); step++) {
+            switch (story.charAt(step)) {
                 case 'W' -> changeDirectory(WITHDRAW);
                 case 'G' -> changeDirectory(GIVE_BACK);
                 case 'T' -> trade("s");
