@@ -46,7 +46,7 @@ Actions on different orders are resent [in rounds](bugs/java-resend-follows-late
 A new connection now [fences](fences.md) the old one's input. So could a client look up each action in doubt, and resend in order those that no sequenced later action overtook? Not safely.
 Take replaces A and B, both in doubt. A lookup says that B has not been sequenced, and the client resends A and then B. That is right only if B's first attempt can never be sequenced any more.
 
-- Bytes that the network holds [can escape the fence](../docs/protocol.md#the-order-of-actions). Suppose that A's first attempt is rejected and B's is sequenced just after the lookup. Then A's resend undoes B,
+- Bytes that the network holds can escape the fence. Suppose that A's first attempt is rejected and B's is sequenced just after the lookup. Then A's resend undoes B,
   B's resend is acked as a repeat, and the order rests at A's price with both acked.
 - Only B's deadline ends that danger. But A's is earlier, so by then A may not be sent.
 - A lookup raises no fence, and its miss is an ordinary reject.

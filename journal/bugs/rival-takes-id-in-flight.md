@@ -23,7 +23,7 @@ The amendment reached the other order.
 5. The order is noted for its own client. Only that seed tests it.
 
 **Cost.** That moment is early by a one-way trip. So a request [gets Invalid](id-of-two-orders-at-once.md) if the ID that it names has two orders, and was sequenced less than a trip before. A client that has waited for that ack would have to outrun the sites' own link.
-An estimate, which assumes an even link, still counts for a name that leads to no order, and for a chain that begins with an ID which its gateway has never read, if no name leads to another order. If that ID had failed at another gateway, the client must [tell its chain](../../docs/http.md#chains-that-failed-elsewhere), or it names whatever takes the ID.
+An estimate, which assumes an even link, still counts for a name that leads to no order, and for a chain that begins with an ID which its gateway has never read, if no name leads to another order. If that ID had failed at another gateway, the client must tell its chain, or it names whatever takes the ID.
 A status query has only what its gateway has seen to go by.
 A deep pipeline whose root has left the sequencer's ring asks the matcher about each replace. Nothing was timed.
 
