@@ -104,6 +104,7 @@ class ReleasedVenueTest {
         }
 
         List<String> correctedByBusts = correctionsOf("I0007");
+        assertThat(correctedByBusts).allMatch(row -> row.contains("=none"));
 
         run("upgrade --finish").succeeds();
 
