@@ -307,6 +307,16 @@ class OrderNamesTest {
     }
 
     @Test
+    void norDoesOneThatTheConnectionSawComeAfterTheRootWasNamed() {
+        sendWithClientTag(order("root"), 700);
+        Naming naming = rooted("shed", "root");
+        naming.rootIsReused = true;
+        naming.readPosition = Long.MAX_VALUE;
+
+        assertRefused(naming, "a", "z", "root");
+    }
+
+    @Test
     void norDoesASuccessorsWhateverItsTagAndPosition() {
         Naming naming = rooted("shed", "root");
         naming.rootClientTag = 700;
