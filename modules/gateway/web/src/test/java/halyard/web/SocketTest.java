@@ -188,6 +188,7 @@ class SocketTest extends VenueTest {
     void sharersAtOneGatewayBothTradeAndHearEachOther() {
         try (Stream one = north.stream("'session':31,'shares_session':true");
                 Stream other = north.stream("'session':31,'shares_session':true")) {
+            other.awaitHeartbeat(shard -> true); // Its reports start only from there.
             one.send(
                     "{'type':'new','account':101,'instrument':'I20','client_id':'shared','side':'buy','quantity':'1','price':'1','time_in_force':'ioc'}");
             for (Stream each : List.of(one, other)) {
