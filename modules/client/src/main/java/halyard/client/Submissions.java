@@ -307,15 +307,20 @@ final class Submissions {
     /** A sharer has no barrier, so a resend might follow a later action's first attempt. It must not undo one about the same order. */
     private void retireSuperseded(long nowNs) {
         record Order(int account, int instrument, String name) {}
-        var latest = new HashMap<Order, Submission>();
+        var byOrder = new HashMap<Order, List<Submission>>();
         for (Submission open : table.all()) {
             if (open.inDoubt && CallOrder.takesPart(open)) {
                 Action action = open.action;
                 String name = action.isQuote() ? "" : (action.hasRef() ? action.refId : action.clientId).toString();
-                Submission earlier = latest.put(new Order(action.account, action.instrument, name), open);
-                if (earlier != null && earlier.state == State.IN_LINE && earlier.hash != open.hash) {
-                    retire(earlier, nowNs);
+                List<Submission> earlierCalls = byOrder.computeIfAbsent(
+                        new Order(action.account, action.instrument, name), absent -> new ArrayList<>());
+                for (Submission earlier : earlierCalls) {
+                    if (earlier.state == State.IN_LINE && earlier.hash != open.hash) {
+                        retire(earlier, nowNs);
+                    }
                 }
+                earlierCalls.removeIf(earlier -> earlier.state != State.IN_LINE);
+                earlierCalls.add(open);
             }
         }
     }
