@@ -38,14 +38,14 @@ class LayersTest {
 
     @Test
     void theUplinkKnowsNoSession() throws Exception {
-        Path uplink = ROOT.resolve("modules/gateway/core/src/main/java/halyard/gateway/core/uplink");
+        Path uplink = ROOT.resolve("modules/gateway/core/src/main/java/halyard/gateway/uplink");
         try (var sources = Files.list(uplink)) {
             assertThat(sources)
                     .isNotEmpty()
                     .allSatisfy(source -> assertThat(source)
                             .content()
                             .doesNotContainPattern(
-                                    "halyard\\.gateway\\.core\\.(?!(uplink|AwakeClock|Context|GroupReader)\\b)"));
+                                    "halyard\\.gateway\\.(?!(uplink|base|GatewaySettings|reports\\.GroupReader)\\b)"));
         }
     }
 

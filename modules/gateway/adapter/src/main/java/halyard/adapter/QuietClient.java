@@ -1,11 +1,11 @@
 package halyard.adapter;
 
 import halyard.events.EventReader;
-import halyard.gateway.core.OwnFill;
-import halyard.gateway.core.queries.ViewPart;
-import halyard.gateway.core.session.Client;
-import halyard.gateway.core.streams.FeedUpdate;
-import halyard.gateway.core.streams.Sequences;
+import halyard.gateway.queries.ViewPart;
+import halyard.gateway.reports.FeedUpdate;
+import halyard.gateway.reports.OwnFill;
+import halyard.gateway.reports.Sequences;
+import halyard.gateway.session.Client;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;

@@ -1,8 +1,8 @@
 package halyard.adapter;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Meters;
-import halyard.gateway.core.directory.DirectoryCopies;
+import halyard.gateway.base.Meters;
+import halyard.gateway.directory.DirectoryCopies;
+import halyard.gateway.session.GatewayCore;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
 import java.util.ArrayDeque;

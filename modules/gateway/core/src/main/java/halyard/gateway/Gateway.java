@@ -1,8 +1,8 @@
 package halyard.gateway;
 
 import halyard.gateway.binary.BinaryServer;
-import halyard.gateway.core.GatewayCore;
 import halyard.gateway.pool.PoolThread;
+import halyard.gateway.session.GatewayCore;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.venue.GatewayNode;

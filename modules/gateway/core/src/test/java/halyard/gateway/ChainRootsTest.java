@@ -4,9 +4,9 @@ import static halyard.gateway.TestVenue.amend;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.session.ChainRoots;
-import halyard.gateway.core.session.FairBudget;
-import halyard.gateway.core.session.LogonPositions;
+import halyard.gateway.session.ChainRoots;
+import halyard.gateway.session.FairBudget;
+import halyard.gateway.session.LogonPositions;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.Books;
 import halyard.fakeruntime.FakeLoop;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.Client;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.session.Client;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
 import halyard.orders.Directory;

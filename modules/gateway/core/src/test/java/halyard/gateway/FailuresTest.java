@@ -3,11 +3,11 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.session.Client;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.directory.Login;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.session.Client;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.lang.reflect.InvocationHandler;
@@ -145,7 +145,7 @@ class FailuresTest {
     @Test
     void theGuardPassesOnEveryCall() throws ClassNotFoundException {
         Method[] guarded =
-                Class.forName("halyard.gateway.core.session.GuardedClient").getDeclaredMethods();
+                Class.forName("halyard.gateway.session.GuardedClient").getDeclaredMethods();
 
         assertThat(Arrays.stream(guarded).map(Method::getName))
                 .containsAll(Arrays.stream(Client.class.getMethods())

@@ -7,7 +7,7 @@ import static halyard.gateway.TestVenue.cancel;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Site;

@@ -4,7 +4,7 @@ import static halyard.gateway.TestVenue.amend;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.GatewayCore;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Directory;

@@ -6,8 +6,8 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.Action;
 import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.sbe.Phase;

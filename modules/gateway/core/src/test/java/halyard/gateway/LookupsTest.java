@@ -3,10 +3,10 @@ package halyard.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.events.EventReader;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.orders.Lookup;
-import halyard.gateway.core.session.Client;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.orders.Lookup;
+import halyard.gateway.session.Client;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import java.lang.reflect.InvocationHandler;

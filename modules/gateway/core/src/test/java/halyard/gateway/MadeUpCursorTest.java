@@ -2,7 +2,7 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 

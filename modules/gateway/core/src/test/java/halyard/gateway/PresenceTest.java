@@ -2,9 +2,9 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.session.Tenure;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.session.Tenure;
 import halyard.orders.Site;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.List;

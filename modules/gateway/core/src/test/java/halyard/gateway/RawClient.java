@@ -44,7 +44,7 @@ import halyard.clientprotocol.sbe.TimeInForceCode;
 import halyard.clientprotocol.sbe.UnknownDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeEncoder;
 import halyard.fakeruntime.FakeLoop;
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
 import halyard.orders.Action;
 import halyard.runtime.Address;
 import halyard.runtime.Link;

@@ -6,7 +6,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
 import halyard.orders.Action;
 import halyard.orders.Era;
 import halyard.orders.Site;

@@ -2,10 +2,10 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.session.Tenure;
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.session.Tenure;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;

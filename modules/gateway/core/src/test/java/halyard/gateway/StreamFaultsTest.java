@@ -4,7 +4,7 @@ import static halyard.gateway.ReportsTest.numbers;
 import static halyard.gateway.TestVenue.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.SessionKey;

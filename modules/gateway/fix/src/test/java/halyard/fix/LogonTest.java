@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.NameClaim;
-import halyard.gateway.core.session.FormerNotes;
+import halyard.gateway.session.FormerNotes;
 import halyard.orders.Site;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,12 +2,12 @@ package halyard.fix;
 
 import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.orders.Lookup;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.uplink.ReplicaLink;
-import halyard.gateway.core.uplink.Submission;
+import halyard.gateway.orders.Lookup;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.uplink.ReplicaLink;
+import halyard.gateway.uplink.Submission;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
 import java.util.List;

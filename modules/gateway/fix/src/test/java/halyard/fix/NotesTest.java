@@ -7,7 +7,7 @@ import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.session.FormerNotes;
+import halyard.gateway.session.FormerNotes;
 import halyard.venue.Step;
 import java.nio.file.Path;
 import java.util.List;

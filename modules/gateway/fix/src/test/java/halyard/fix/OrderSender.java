@@ -2,10 +2,10 @@ package halyard.fix;
 
 import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.session.Tenure;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.session.Tenure;
 import halyard.orders.Action;
 import halyard.orders.Generation;
 import java.util.List;

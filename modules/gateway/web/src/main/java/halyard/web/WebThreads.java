@@ -1,6 +1,6 @@
 package halyard.web;
 
-import halyard.gateway.core.directory.Login;
+import halyard.gateway.directory.Login;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.pool.WorkerPool;
 import java.util.Objects;

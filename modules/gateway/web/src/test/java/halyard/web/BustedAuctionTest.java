@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.admin.MarketDesk;
 import halyard.admin.VenueOperator;
-import halyard.gateway.core.trades.InstrumentTrades;
+import halyard.gateway.trades.InstrumentTrades;
 import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.MarketControl;

@@ -3,7 +3,7 @@ package halyard.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.reports.FeedUpdate;
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
 import halyard.orders.OrderStatus;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.adapter.Host;
 import halyard.adapter.TextCore;
-import halyard.gateway.core.Meters;
+import halyard.gateway.base.Meters;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;

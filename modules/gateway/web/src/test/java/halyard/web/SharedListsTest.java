@@ -2,7 +2,7 @@ package halyard.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.SharedLimits;
+import halyard.gateway.base.SharedLimits;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 

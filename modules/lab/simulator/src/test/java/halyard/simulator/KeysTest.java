@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
 import halyard.gateway.GatewaySettings;
-import halyard.gateway.core.GatewayCore;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.Directory;
 import halyard.orders.Revocation;
 import halyard.orders.Site;

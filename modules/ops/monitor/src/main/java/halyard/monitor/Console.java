@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import halyard.adapter.Host;
 import halyard.engine.ReplicaSettings;
-import halyard.gateway.core.Meters;
+import halyard.gateway.base.Meters;
 import halyard.monitor.ReplicaWatch.Sighting;
 import halyard.orders.Site;
 import halyard.runtime.Address;

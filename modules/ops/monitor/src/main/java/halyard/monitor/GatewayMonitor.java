@@ -1,8 +1,8 @@
 package halyard.monitor;
 
 import halyard.adapter.Host;
-import halyard.gateway.core.Meters;
-import halyard.gateway.core.feed.FeedHub;
+import halyard.gateway.base.Meters;
+import halyard.gateway.feed.FeedHub;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;

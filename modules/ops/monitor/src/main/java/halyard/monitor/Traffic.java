@@ -1,6 +1,6 @@
 package halyard.monitor;
 
-import halyard.gateway.core.Meters;
+import halyard.gateway.base.Meters;
 import halyard.orders.RejectCause;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package halyard.adapter.feed;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.feed.FeedHub;
-import halyard.gateway.core.feed.ShardFeed;
-import halyard.gateway.core.feed.WatchedBooks;
-import halyard.gateway.core.streams.Streams;
+import halyard.gateway.feed.FeedHub;
+import halyard.gateway.feed.ShardFeed;
+import halyard.gateway.feed.WatchedBooks;
+import halyard.gateway.reports.Streams;
+import halyard.gateway.session.GatewayCore;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import java.util.List;

@@ -1,8 +1,8 @@
 package halyard.adapter.feed;
 
-import halyard.gateway.core.feed.FeedHub;
-import halyard.gateway.core.feed.FeedSettings;
-import halyard.gateway.core.trades.TradeFile;
+import halyard.gateway.feed.FeedHub;
+import halyard.gateway.feed.FeedSettings;
+import halyard.gateway.trades.TradeFile;
 import halyard.runtime.Address;
 import halyard.venue.FeedNode;
 import halyard.venue.Venue;

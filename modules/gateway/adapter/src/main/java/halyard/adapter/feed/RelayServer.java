@@ -1,13 +1,13 @@
 package halyard.adapter.feed;
 
 import halyard.adapter.QuietClient;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.queries.ViewPart;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.FeedUpdate;
-import halyard.gateway.core.streams.Sequences;
+import halyard.gateway.directory.Login;
+import halyard.gateway.queries.ViewPart;
+import halyard.gateway.reports.FeedUpdate;
+import halyard.gateway.reports.Sequences;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.ByteWriter;
 import halyard.orders.FeatureLevel;
 import halyard.orders.FeedNotice;

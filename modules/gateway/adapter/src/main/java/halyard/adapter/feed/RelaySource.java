@@ -1,11 +1,11 @@
 package halyard.adapter.feed;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.feed.ShardFeed;
-import halyard.gateway.core.queries.ViewPart;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.FeedUpdate;
-import halyard.gateway.core.streams.Sequences;
+import halyard.gateway.feed.ShardFeed;
+import halyard.gateway.queries.ViewPart;
+import halyard.gateway.reports.FeedUpdate;
+import halyard.gateway.reports.Sequences;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.ByteReader;
 import halyard.orders.Control;
 import halyard.orders.FeatureLevel;

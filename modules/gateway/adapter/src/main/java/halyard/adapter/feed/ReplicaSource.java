@@ -1,14 +1,14 @@
 package halyard.adapter.feed;
 
 import halyard.adapter.QuietClient;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.feed.ShardFeed;
-import halyard.gateway.core.queries.ViewPart;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.FeedUpdate;
-import halyard.gateway.core.streams.Sequences;
+import halyard.gateway.directory.Login;
+import halyard.gateway.feed.ShardFeed;
+import halyard.gateway.queries.ViewPart;
+import halyard.gateway.reports.FeedUpdate;
+import halyard.gateway.reports.Sequences;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.Sharding;

@@ -1,14 +1,14 @@
 package halyard.adapter.feed;
 
 import halyard.adapter.QuietClient;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.FeedUpdate;
-import halyard.gateway.core.trades.Repricing;
-import halyard.gateway.core.trades.ShardTrades;
+import halyard.gateway.directory.Login;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.reports.FeedUpdate;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.trades.Repricing;
+import halyard.gateway.trades.ShardTrades;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,15 @@
 package halyard.adapter.feed;
 
 import halyard.adapter.QuietClient;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.feed.FeedHub;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.FeedUpdate;
-import halyard.gateway.core.trades.ShardTrades;
-import halyard.gateway.core.trades.TradeFile;
+import halyard.gateway.directory.Login;
+import halyard.gateway.feed.FeedHub;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.reports.FeedUpdate;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.trades.ShardTrades;
+import halyard.gateway.trades.TradeFile;
 import halyard.orders.FeedNotice;
 import halyard.runtime.Loop;
 import halyard.runtime.Worker;

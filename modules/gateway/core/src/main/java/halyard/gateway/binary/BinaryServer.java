@@ -2,10 +2,10 @@ package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.gateway.GatewaySettings;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.FairPlaces;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.pool.WorkerPool;
+import halyard.gateway.session.FairPlaces;
+import halyard.gateway.session.GatewayCore;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.Link;

@@ -2,12 +2,12 @@ package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.events.EventReader;
-import halyard.gateway.core.OwnFill;
-import halyard.gateway.core.queries.Barriers;
-import halyard.gateway.core.queries.ViewPart;
-import halyard.gateway.core.session.Client;
-import halyard.gateway.core.streams.FeedUpdate;
-import halyard.gateway.core.streams.Sequences;
+import halyard.gateway.queries.Barriers;
+import halyard.gateway.queries.ViewPart;
+import halyard.gateway.reports.FeedUpdate;
+import halyard.gateway.reports.OwnFill;
+import halyard.gateway.reports.Sequences;
+import halyard.gateway.session.Client;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;

@@ -1,7 +1,7 @@
 package halyard.gateway.pool;
 
-import halyard.gateway.core.Meters;
-import halyard.gateway.core.directory.Login;
+import halyard.gateway.base.Meters;
+import halyard.gateway.directory.Login;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Detached;
 import halyard.runtime.Duty;

@@ -1,6 +1,6 @@
 package halyard.gateway.pool;
 
-import halyard.gateway.core.Meters;
+import halyard.gateway.base.Meters;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;

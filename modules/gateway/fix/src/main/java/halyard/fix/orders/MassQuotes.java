@@ -10,7 +10,7 @@ import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.session.Session;
 import halyard.orders.MassCancel;
 import halyard.orders.MassQuote;
 import halyard.orders.RejectCause;

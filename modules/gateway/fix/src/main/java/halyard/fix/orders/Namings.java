@@ -5,7 +5,7 @@ import halyard.fix.reports.Order;
 import halyard.fix.reports.Orders;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.MsgType;
-import halyard.gateway.core.session.ChainRoots;
+import halyard.gateway.session.ChainRoots;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;

@@ -1,7 +1,7 @@
 package halyard.fix.orders;
 
 import halyard.fix.session.SharedCaches;
-import halyard.gateway.core.orders.Name;
+import halyard.gateway.orders.Name;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import java.util.HashMap;

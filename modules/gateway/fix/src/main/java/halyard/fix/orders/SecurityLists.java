@@ -6,7 +6,7 @@ import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
-import halyard.gateway.core.directory.Instruments;
+import halyard.gateway.directory.Instruments;
 import halyard.orders.RejectCause;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package halyard.fix.reports;
 
-import halyard.gateway.core.orders.Name;
+import halyard.gateway.orders.Name;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;

@@ -1,9 +1,9 @@
 package halyard.fix.reports;
 
 import halyard.fix.session.SessionContext;
-import halyard.gateway.core.orders.Name;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.uplink.BustLookup;
+import halyard.gateway.orders.Name;
+import halyard.gateway.session.Session;
+import halyard.gateway.uplink.BustLookup;
 import halyard.orders.Action;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;

@@ -2,7 +2,7 @@ package halyard.fix.reports;
 
 import halyard.fix.session.SessionContext;
 import halyard.fix.session.SharedCaches;
-import halyard.gateway.core.orders.Name;
+import halyard.gateway.orders.Name;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package halyard.fix.resume;
 
 import halyard.fix.session.SessionContext;
-import halyard.gateway.core.session.RecordSlot;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.session.RecordSlot;
+import halyard.gateway.session.Session;
 import halyard.orders.Era;
 import halyard.orders.Generation;
 import halyard.orders.SessionKey;

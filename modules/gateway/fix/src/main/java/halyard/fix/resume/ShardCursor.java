@@ -1,9 +1,9 @@
 package halyard.fix.resume;
 
 import halyard.fix.session.SessionContext;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.KnownCuts;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.reports.KnownCuts;
+import halyard.gateway.session.Session;
 import halyard.orders.Generation;
 import halyard.orders.HistoryCut;
 import halyard.orders.SessionRecord;

@@ -4,7 +4,7 @@ import halyard.fix.resume.Marks;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
-import halyard.gateway.core.GatewayCore;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.HistoryCut;
 import java.util.Arrays;
 

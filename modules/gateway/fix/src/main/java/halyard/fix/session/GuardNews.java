@@ -3,7 +3,7 @@ package halyard.fix.session;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.session.Session;
 import java.util.Arrays;
 
 /** Tells a client with cancel-on-disconnect of each shard that has not confirmed it, and again once that shard has. */

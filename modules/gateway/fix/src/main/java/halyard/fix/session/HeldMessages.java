@@ -1,6 +1,6 @@
 package halyard.fix.session;
 
-import halyard.gateway.core.session.Deadline;
+import halyard.gateway.session.Deadline;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

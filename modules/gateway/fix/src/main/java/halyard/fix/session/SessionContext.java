@@ -2,8 +2,8 @@ package halyard.fix.session;
 
 import halyard.fix.FixServer;
 import halyard.fix.wire.Sender;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
+import halyard.gateway.directory.Login;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.Sharding;
 import halyard.venue.Instrument;
 

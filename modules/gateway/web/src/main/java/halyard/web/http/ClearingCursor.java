@@ -1,8 +1,8 @@
 package halyard.web.http;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.Rewind;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.reports.Rewind;
+import halyard.gateway.session.GatewayCore;
 import halyard.web.json.BadRequest;
 import java.util.Arrays;
 import java.util.List;

@@ -1,14 +1,14 @@
 package halyard.web.http;
 
 import halyard.adapter.QuietClient;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.GroupReader;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.queries.Freshness;
-import halyard.gateway.core.session.Deadline;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.Rewind;
+import halyard.gateway.directory.Login;
+import halyard.gateway.queries.Freshness;
+import halyard.gateway.reports.GroupReader;
+import halyard.gateway.reports.Rewind;
+import halyard.gateway.session.Deadline;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.venue.Instrument;

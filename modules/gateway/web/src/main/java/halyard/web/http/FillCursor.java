@@ -1,6 +1,6 @@
 package halyard.web.http;
 
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
 import halyard.web.json.BadRequest;
 import java.util.Arrays;
 import java.util.regex.Matcher;

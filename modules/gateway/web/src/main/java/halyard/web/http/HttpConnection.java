@@ -2,7 +2,7 @@ package halyard.web.http;
 
 import halyard.adapter.HeaderLimit;
 import halyard.adapter.HttpRules;
-import halyard.gateway.core.directory.Login;
+import halyard.gateway.directory.Login;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.DetachedChannel;
 import halyard.web.WebServer;

@@ -1,6 +1,6 @@
 package halyard.web.http;
 
-import halyard.gateway.core.directory.Login;
+import halyard.gateway.directory.Login;
 import halyard.orders.ActionKind;
 import halyard.web.json.BadRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;

@@ -1,9 +1,9 @@
 package halyard.web.http;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.SharedLimits;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.session.FairBudget;
+import halyard.gateway.base.SharedLimits;
+import halyard.gateway.directory.Login;
+import halyard.gateway.session.FairBudget;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import org.agrona.collections.Int2IntCounterMap;

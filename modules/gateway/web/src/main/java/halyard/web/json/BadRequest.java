@@ -1,6 +1,6 @@
 package halyard.web.json;
 
-import halyard.gateway.core.session.Client;
+import halyard.gateway.session.Client;
 import halyard.orders.RejectCause;
 
 /** A request that can't be carried out as it stands. Its message is for the client. */

@@ -1,7 +1,7 @@
 package halyard.web.json;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.streams.Rewind;
+import halyard.gateway.reports.Rewind;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.Definitions;
 import halyard.orders.HistoryCut;
 import halyard.orders.Setting;

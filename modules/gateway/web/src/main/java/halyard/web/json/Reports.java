@@ -1,8 +1,8 @@
 package halyard.web.json;
 
 import halyard.events.EventReader;
-import halyard.gateway.core.OwnFill;
-import halyard.gateway.core.directory.Login;
+import halyard.gateway.directory.Login;
+import halyard.gateway.reports.OwnFill;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
 import halyard.orders.Era;

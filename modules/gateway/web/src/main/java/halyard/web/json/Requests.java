@@ -1,8 +1,8 @@
 package halyard.web.json;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.ChainRoots;
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.session.ChainRoots;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;

@@ -1,8 +1,8 @@
 package halyard.web.json;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.queries.RiskRequests;
-import halyard.gateway.core.session.Deadline;
+import halyard.gateway.queries.RiskRequests;
+import halyard.gateway.session.Deadline;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.AccountRisk;
 import halyard.orders.ClientId;
 import halyard.orders.MarketControl;

@@ -1,9 +1,9 @@
 package halyard.web.json;
 
-import halyard.gateway.core.trades.Candle;
-import halyard.gateway.core.trades.Prices;
-import halyard.gateway.core.trades.TapeEntry;
-import halyard.gateway.core.trades.TradeSummary;
+import halyard.gateway.trades.Candle;
+import halyard.gateway.trades.Prices;
+import halyard.gateway.trades.TapeEntry;
+import halyard.gateway.trades.TradeSummary;
 import halyard.orders.CallKind;
 import halyard.venue.Instrument;
 import java.util.List;

@@ -1,10 +1,10 @@
 package halyard.web.market;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.feed.PublicBook;
-import halyard.gateway.core.queries.ViewPart;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.feed.PublicBook;
+import halyard.gateway.queries.ViewPart;
+import halyard.gateway.reports.FeedUpdate;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.Side;
 import halyard.runtime.SharedBudget;
 import halyard.venue.Instrument;

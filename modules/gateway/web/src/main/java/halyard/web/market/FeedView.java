@@ -1,12 +1,12 @@
 package halyard.web.market;
 
 import halyard.adapter.QuietClient;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.queries.Freshness;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.FairPlaces;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.directory.Login;
+import halyard.gateway.queries.Freshness;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.FairPlaces;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.json.JsonOut;

@@ -1,12 +1,12 @@
 package halyard.web.market;
 
 import halyard.adapter.TextCore;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.feed.FeedHub;
-import halyard.gateway.core.streams.Streams;
-import halyard.gateway.core.trades.InstrumentTrades;
-import halyard.gateway.core.trades.TradeBoard;
+import halyard.gateway.directory.Login;
+import halyard.gateway.feed.FeedHub;
+import halyard.gateway.reports.Streams;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.trades.InstrumentTrades;
+import halyard.gateway.trades.TradeBoard;
 import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;

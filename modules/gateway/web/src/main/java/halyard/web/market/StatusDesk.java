@@ -1,11 +1,11 @@
 package halyard.web.market;
 
 import halyard.adapter.QuietClient;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.queries.StatusListener;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.directory.Login;
+import halyard.gateway.queries.StatusListener;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;

@@ -1,11 +1,11 @@
 package halyard.web.market;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.trades.Candle;
-import halyard.gateway.core.trades.TapeEntry;
-import halyard.gateway.core.trades.TradeBoard;
-import halyard.gateway.core.trades.TradeSummary;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.trades.Candle;
+import halyard.gateway.trades.TapeEntry;
+import halyard.gateway.trades.TradeBoard;
+import halyard.gateway.trades.TradeSummary;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Trades;

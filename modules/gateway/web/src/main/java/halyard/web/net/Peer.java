@@ -1,9 +1,9 @@
 package halyard.web.net;
 
 import halyard.adapter.TextCore;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.session.Deadline;
-import halyard.gateway.core.session.SocketQueue;
+import halyard.gateway.directory.Login;
+import halyard.gateway.session.Deadline;
+import halyard.gateway.session.SocketQueue;
 import halyard.runtime.DetachedChannel;
 import halyard.runtime.InputClock;
 import halyard.runtime.ReadGate;

@@ -1,9 +1,9 @@
 package halyard.web.orders;
 
 import halyard.events.EventReader;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.Deadline;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.session.Deadline;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassQuote;

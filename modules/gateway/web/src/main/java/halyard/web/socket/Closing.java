@@ -1,6 +1,6 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.session.EndCause;
+import halyard.gateway.session.EndCause;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 
 /** Why a gateway closes a WebSocket. */

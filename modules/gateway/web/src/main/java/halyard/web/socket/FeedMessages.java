@@ -1,11 +1,11 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.feed.Encodings;
-import halyard.gateway.core.queries.ViewPart;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.FeedUpdate;
-import halyard.gateway.core.streams.Sequences;
+import halyard.gateway.feed.Encodings;
+import halyard.gateway.queries.ViewPart;
+import halyard.gateway.reports.FeedUpdate;
+import halyard.gateway.reports.Sequences;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
 import halyard.orders.Era;
 import halyard.orders.OpenOrder;
 import halyard.venue.Instrument;

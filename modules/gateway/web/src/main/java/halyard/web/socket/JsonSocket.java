@@ -1,6 +1,6 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.streams.Rewind;
+import halyard.gateway.reports.Rewind;
 import halyard.web.json.Cuts;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;

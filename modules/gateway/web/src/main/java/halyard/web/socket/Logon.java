@@ -1,7 +1,7 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.session.Tenure;
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.session.Tenure;
 import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;

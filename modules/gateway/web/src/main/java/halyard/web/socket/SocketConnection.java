@@ -1,9 +1,9 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.directory.Logins;
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.directory.Login;
+import halyard.gateway.directory.Logins;
 import halyard.gateway.pool.PoolThread;
+import halyard.gateway.reports.Cursor;
 import halyard.runtime.DetachedChannel;
 import halyard.web.WebServer;
 import halyard.web.json.BadRequest;

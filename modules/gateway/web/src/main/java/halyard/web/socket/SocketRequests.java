@@ -1,11 +1,11 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.queries.RiskRequests;
-import halyard.gateway.core.session.Deadline;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.session.SocketQueue;
-import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.queries.RiskRequests;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.session.Deadline;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.session.SocketQueue;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;

@@ -1,7 +1,7 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.directory.Logins;
+import halyard.gateway.directory.Login;
+import halyard.gateway.directory.Logins;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.json.BadRequest;

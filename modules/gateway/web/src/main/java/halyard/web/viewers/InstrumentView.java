@@ -1,11 +1,11 @@
 package halyard.web.viewers;
 
-import halyard.gateway.core.feed.BookEdition;
-import halyard.gateway.core.feed.FeedHub;
-import halyard.gateway.core.feed.WatchedBooks;
-import halyard.gateway.core.session.Session;
-import halyard.gateway.core.trades.InstrumentTrades;
-import halyard.gateway.core.trades.TradeSummary;
+import halyard.gateway.feed.BookEdition;
+import halyard.gateway.feed.FeedHub;
+import halyard.gateway.feed.WatchedBooks;
+import halyard.gateway.session.Session;
+import halyard.gateway.trades.InstrumentTrades;
+import halyard.gateway.trades.TradeSummary;
 import halyard.orders.Sharding;
 import halyard.venue.Instrument;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package halyard.web.viewers;
 
-import halyard.gateway.core.trades.TapeEntry;
-import halyard.gateway.core.trades.TradeSummary;
+import halyard.gateway.trades.TapeEntry;
+import halyard.gateway.trades.TradeSummary;
 import halyard.venue.Instrument;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package halyard.web.viewers;
 
-import halyard.gateway.core.feed.FeedHub;
+import halyard.gateway.feed.FeedHub;
 import halyard.web.socket.Closing;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
 package halyard.web.viewers;
 
-import halyard.gateway.core.feed.BookEdition;
-import halyard.gateway.core.feed.PublicBook;
-import halyard.gateway.core.trades.Candle;
-import halyard.gateway.core.trades.TapeEntry;
-import halyard.gateway.core.trades.TradeSummary;
+import halyard.gateway.feed.BookEdition;
+import halyard.gateway.feed.PublicBook;
+import halyard.gateway.trades.Candle;
+import halyard.gateway.trades.TapeEntry;
+import halyard.gateway.trades.TradeSummary;
 import halyard.orders.FeedNotice;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;

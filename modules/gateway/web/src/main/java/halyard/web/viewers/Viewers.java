@@ -1,11 +1,11 @@
 package halyard.web.viewers;
 
 import halyard.adapter.Host;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Shard;
-import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.feed.FeedHub;
-import halyard.gateway.core.feed.WatchedBooks;
+import halyard.gateway.directory.Login;
+import halyard.gateway.feed.FeedHub;
+import halyard.gateway.feed.WatchedBooks;
+import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Shard;
 import halyard.web.json.Fields;
 import halyard.web.net.Peer;
 import halyard.web.socket.Closing;

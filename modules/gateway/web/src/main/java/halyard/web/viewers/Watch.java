@@ -1,7 +1,7 @@
 package halyard.web.viewers;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.feed.WatchedBooks;
+import halyard.gateway.feed.WatchedBooks;
+import halyard.gateway.session.GatewayCore;
 import halyard.venue.Instrument;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.GatewaySettings;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.queries.ViewPart;
-import halyard.gateway.core.streams.UpdateBuilder;
+import halyard.gateway.queries.ViewPart;
+import halyard.gateway.reports.UpdateBuilder;
+import halyard.gateway.session.GatewayCore;
 import halyard.orders.Site;
 import halyard.venue.Instrument;
 import halyard.web.SimulatedPort;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FreePorts;
 import halyard.gateway.GatewaySettings;
-import halyard.gateway.core.SharedLimits;
-import halyard.gateway.core.directory.Login;
+import halyard.gateway.base.SharedLimits;
+import halyard.gateway.directory.Login;
 import halyard.orders.KeyRole;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeWorld;
-import halyard.gateway.core.feed.FeedHub;
-import halyard.gateway.core.feed.FeedSettings;
-import halyard.gateway.core.streams.UpdateBuilder;
-import halyard.gateway.core.trades.ShardTrades;
+import halyard.gateway.feed.FeedHub;
+import halyard.gateway.feed.FeedSettings;
+import halyard.gateway.reports.UpdateBuilder;
+import halyard.gateway.trades.ShardTrades;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
 import halyard.venue.Step;

@@ -1,2 +1,0 @@
-/** Firms, accounts, keys and listings, as this gateway knows them. */
-package halyard.gateway.core.directory;

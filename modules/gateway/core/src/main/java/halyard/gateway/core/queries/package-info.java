@@ -1,2 +1,0 @@
-/** Questions to a replica, answered as of a fresh position. */
-package halyard.gateway.core.queries;

@@ -1,2 +1,0 @@
-/** One logged-on client: its requests, its limits and its end. */
-package halyard.gateway.core.session;

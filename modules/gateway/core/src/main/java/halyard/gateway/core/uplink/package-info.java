@@ -1,2 +1,0 @@
-/** The links to a shard's replicas. It knows no session, and speaks only to its {@code ReplicaListener}. */
-package halyard.gateway.core.uplink;

@@ -1,0 +1,102 @@
+package halyard.gateway.directory;
+
+import halyard.gateway.base.Context;
+import halyard.gateway.session.Session;
+import halyard.orders.Definitions;
+import halyard.orders.Directory;
+import halyard.orders.MalformedDataException;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.orders.Sharding;
+import halyard.orders.StatusChange;
+import halyard.venue.Instrument;
+import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
+
+/** The definitions and rate limits that one shard's replicas have told this gateway of. */
+public final class ShardRules {
+    private static final long UNKNOWN = -1;
+
+    public final Definitions definitions = new Definitions();
+
+    private final Context context;
+    private final int shard;
+    private final Int2IntHashMap ratesByFirm = new Int2IntHashMap(0);
+    private long position = UNKNOWN;
+    private int lastRetiredInstrument;
+
+    public ShardRules(Context context, int shard) {
+        this.context = context;
+        this.shard = shard;
+    }
+
+    public boolean isKnown() {
+        return position != UNKNOWN;
+    }
+
+    /** Whether the shard has the directory, and its first listings. */
+    boolean isOpen() {
+        return definitions.isSeeded() && directory().isInForce();
+    }
+
+    public Directory directory() {
+        return definitions.directory();
+    }
+
+    int lastRetiredInstrument() {
+        return lastRetiredInstrument;
+    }
+
+    /** Whether the feed shows a journaled setting. A listing that lost its ID or symbol to an earlier one had no effect. */
+    public boolean isNews(Setting setting) {
+        return setting instanceof Setting.Listing listing
+                ? listing.equals(definitions.listingOf(listing.instrument())) || definitions.admits(listing)
+                : StatusChange.isPublic(setting);
+    }
+
+    /** Counts a new order against the session's rate limit. If it doesn't pass, the session knows how long to wait. */
+    public boolean passes(Session session) {
+        int perSecond = ratesByFirm.isEmpty() ? 0 : ratesByFirm.get(SessionKey.firm(session.key));
+        if (perSecond == 0) {
+            return true;
+        }
+        session.rateWaitMs = context.rates().take(session.key, perSecond);
+        return session.rateWaitMs == 0;
+    }
+
+    /** Throws {@link MalformedDataException} before it acts. A replica that lags is not believed about rates. */
+    public void onRules(long truePosition, int lastRetired, List<Setting> settings) {
+        List<Instrument> listed = settings.stream()
+                .filter(setting -> setting instanceof Setting.Listing listing && definitions.admits(listing))
+                .map(setting -> instrumentOf((Setting.Listing) setting))
+                .toList();
+        for (Setting setting : settings) {
+            if (setting instanceof Setting.Definition definition) {
+                definitions.add(definition);
+            }
+        }
+        context.instruments().list(listed);
+        if (truePosition < Math.max(0, position)) {
+            return;
+        }
+        position = truePosition;
+        lastRetiredInstrument = lastRetired;
+        ratesByFirm.clear();
+        for (Setting setting : settings) {
+            if (setting instanceof Setting.Rate rate && !rate.isDefault()) {
+                ratesByFirm.put(rate.firm(), rate.perSecond());
+            }
+        }
+    }
+
+    private Instrument instrumentOf(Setting.Listing listing) {
+        if (Sharding.shardOf(listing.instrument(), context.venue().shardCount()) != shard) {
+            throw new MalformedDataException("a listing is of another shard");
+        }
+        try {
+            return context.uplink().definitions.instrumentOf(listing);
+        } catch (IllegalArgumentException e) {
+            throw new MalformedDataException("a listing has a bad tick or lot: " + e.getMessage());
+        }
+    }
+}

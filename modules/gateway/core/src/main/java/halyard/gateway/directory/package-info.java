@@ -1,0 +1,2 @@
+/** Firms, accounts, keys and listings, as this gateway knows them. */
+package halyard.gateway.directory;

@@ -1,0 +1,104 @@
+package halyard.gateway.orders;
+
+import halyard.gateway.session.Session;
+import halyard.gateway.uplink.Submission;
+import halyard.orders.Action;
+import halyard.orders.RejectCause;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One action that a client is waiting for. Pooled by {@link AttemptTable}. */
+public final class Attempt extends Submission {
+    enum State {
+        /** Not sent, and waiting in the {@link SessionOrderQueue}. */
+        IN_LINE,
+        /** Waiting in the {@link Backlog}. */
+        QUEUED,
+        /** Not sent, or sent in vain, and waiting for a {@link Handover} to end. */
+        PARKED,
+        /** Turned away, but a replica is asked whether its ID has an outcome. */
+        LOOKING_UP,
+        /** Sent to the primary of its epoch. */
+        SENT,
+        /** The stream has shown it, so no takeover ends it, but its session has yet to be sent the ack. */
+        SEQUENCED
+    }
+
+    State state = State.IN_LINE;
+
+    /** Null while the attempt is in the pool. */
+    @Nullable
+    Session session;
+
+    long request;
+
+    // On the busy clock.
+    long arrivedNs;
+    long answerByNs;
+
+    /** On the loop's own clock, for the meters. */
+    long receivedNs;
+    /** The last earlier epoch that this cancel went to, while the stream may still show it there. Otherwise 0. */
+    int doubtfulEpoch;
+
+    /** Its place among its shard's attempts and mass cancels. */
+    long turn;
+    /** It has taken from its session's rate limit, and gives that back if it is a repeat. */
+    boolean hasLoan;
+    /** If it came past the rate limit, how many of its session's loans must end before it is judged again. Otherwise 0. */
+    long awaitedLoans;
+    /** Why it was only looked up. */
+    RejectCause lookupCause = RejectCause.OVERLOAD;
+
+    // For the LookupWindow.
+    boolean isLookedUp;
+
+    // For the Backlog.
+    Lane.@Nullable Line line;
+
+    @Nullable
+    Attempt ahead;
+
+    @Nullable
+    Attempt behind;
+
+    long queuedAs;
+    boolean isHeldCancel;
+
+    // For the AttemptTable.
+    boolean isHashed;
+
+    @Nullable
+    Attempt older;
+
+    @Nullable
+    Attempt newer;
+
+    /** The low bits of its number are always its slot. */
+    Attempt(int slot) {
+        number = slot;
+    }
+
+    Session owner() {
+        return Objects.requireNonNull(session);
+    }
+
+    boolean mayBeSequenced() {
+        return state == State.SENT || state == State.SEQUENCED;
+    }
+
+    boolean isSentBefore(int laterEpoch) {
+        return state == State.SENT && epoch < laterEpoch;
+    }
+
+    boolean made(Action sequenced) {
+        return mayBeSequenced() && action.attemptTag == sequenced.attemptTag && isFor(sequenced);
+    }
+
+    boolean isFor(Action other) {
+        return action.session == other.session
+                && action.account == other.account
+                && action.instrument == other.instrument
+                && action.clientId.equals(other.clientId);
+    }
+}

@@ -1,0 +1,45 @@
+package halyard.gateway.orders;
+
+import halyard.events.EventReader;
+import halyard.gateway.session.Session;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.RejectCause;
+
+/** Hears what a client ID was first used for. One call comes, within 1.5 s. It must not call back into the session. */
+public interface Lookup {
+    /** What to {@linkplain Session#lookUp look up} for an ID in an action's account and instrument. */
+    static Action probe(Action scope, ClientId id) {
+        var probe = new Action();
+        probe.kind = ActionKind.CANCEL;
+        probe.account = scope.account;
+        probe.instrument = scope.instrument;
+        probe.clientId.set(id);
+        probe.refId.set(id);
+        return probe;
+    }
+
+    /** Runs a step, from inside the core, if the action's own ID turns out to have been sequenced. */
+    static void ifUsed(Session session, Action action, Runnable step) {
+        session.lookUp(probe(action, action.clientId), new Lookup() {
+            @Override
+            public void onFound(EventReader event) {
+                step.run();
+            }
+
+            @Override
+            public void onMissing() {}
+
+            @Override
+            public void onFailed(RejectCause cause) {}
+        });
+    }
+
+    /** The event is valid only during the call. */
+    void onFound(EventReader event);
+
+    void onMissing();
+
+    void onFailed(RejectCause cause);
+}

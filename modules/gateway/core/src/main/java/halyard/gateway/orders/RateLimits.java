@@ -1,0 +1,87 @@
+package halyard.gateway.orders;
+
+import halyard.gateway.base.SharedLimits;
+import halyard.runtime.Loop;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Holds each session of a limited firm to its rate, over all shards and protocols. A new connection gets no new allowance.
+ * What a resubmission takes is a loan, until its answer shows whether it was a repeat.
+ */
+public final class RateLimits {
+    private static final long BURST_NS = 1_000_000_000;
+
+    private static final class Allowance {
+        /** See {@link SharedLimits#allowanceOf}. */
+        final AtomicLong wholeNs;
+
+        long costNs;
+        long loans;
+        long endedLoans;
+
+        Allowance(AtomicLong wholeNs) {
+            this.wholeNs = wholeNs;
+        }
+    }
+
+    private final Loop loop;
+    private final IntFunction<Allowance> shared;
+    /** Spares each order the boxing of its key. */
+    private final Int2ObjectHashMap<Allowance> known = new Int2ObjectHashMap<>();
+
+    public RateLimits(Loop loop, SharedLimits limits) {
+        this.loop = loop;
+        shared = session -> new Allowance(limits.allowanceOf(session));
+    }
+
+    /** Takes one order from the allowance and returns 0, or returns the milliseconds until there is one. */
+    public int take(int session, int perSecond) {
+        Allowance allowance = known.computeIfAbsent(session, shared);
+        allowance.costNs = BURST_NS / perSecond;
+        long nowNs = loop.recentNanoTime();
+        while (true) {
+            long wholeNs = allowance.wholeNs.get();
+            long nextNs = Math.max(wholeNs, nowNs) + allowance.costNs;
+            long earlyNs = nextNs - nowNs - BURST_NS;
+            if (earlyNs > 0) {
+                return (int) (earlyNs / 1_000_000) + 1;
+            }
+            if (allowance.wholeNs.compareAndSet(wholeNs, nextNs)) {
+                return 0;
+            }
+        }
+    }
+
+    /** Makes a loan of what the session has just taken. Returns false if it has never had a limit. */
+    boolean lend(int session) {
+        Allowance allowance = known.get(session);
+        if (allowance != null) {
+            allowance.loans++;
+        }
+        return allowance != null;
+    }
+
+    /** Does nothing if the attempt has none. */
+    void endLoan(Attempt attempt, boolean isRepeat) {
+        if (attempt.hasLoan) {
+            attempt.hasLoan = false;
+            Allowance allowance = known.computeIfAbsent(attempt.action.session, shared);
+            allowance.endedLoans++;
+            if (isRepeat) {
+                allowance.wholeNs.addAndGet(-allowance.costNs);
+            }
+        }
+    }
+
+    /** For {@link Attempt#awaitedLoans}. It is 0 if all have ended. */
+    long loansToAwait(int session) {
+        Allowance allowance = known.computeIfAbsent(session, shared);
+        return allowance.endedLoans < allowance.loans ? allowance.loans : 0;
+    }
+
+    boolean mustAwaitLoans(Attempt attempt) {
+        return known.computeIfAbsent(attempt.action.session, shared).endedLoans < attempt.awaitedLoans;
+    }
+}

@@ -1,0 +1,464 @@
+package halyard.gateway.orders;
+
+import halyard.gateway.base.Context;
+import halyard.gateway.directory.ShardRules;
+import halyard.gateway.session.ChainRoots;
+import halyard.gateway.session.Deadline;
+import halyard.gateway.session.Session;
+import halyard.gateway.session.Shard;
+import halyard.gateway.uplink.ReplicaLink;
+import halyard.gateway.uplink.Replicas;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
+import halyard.shardprotocol.Naming;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a shard's attempts go to a primary, through overload and takeovers. Each gets exactly one answer, from the
+ * {@link Acks} or the {@link Rejects}, by its deadline. It says "not sequenced" only when that is certain.
+ */
+public final class Router {
+
+    /** As long as the primary lets an order wait aside. */
+    private static final long LINE_LIMIT_NS = 400_000_000;
+
+    private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
+
+    public final QuoteDates quoteDates;
+
+    private final Context context;
+    private final int shard;
+    private final Replicas replicas;
+    private final Dispatch dispatch;
+    private final Rejects rejects;
+    private final AttemptTable table;
+    private final ShardRules rules;
+    private final Backlog backlog;
+    private final Handover handover;
+    private final SessionOrderQueue sessionOrderQueue;
+    private final Consumer<Attempt> giveUp;
+    private final Predicate<Attempt> leavesLine = this::leavesLine;
+    private final Lane.Exit sendWaiting = this::sendWaiting;
+    private final Lane.Exit shedOrder = this::shedOrder;
+
+    private int newestEpoch;
+    private int primaryGeneration;
+    private boolean hadPrimary;
+    private @Nullable ReplicaLink lastPrimary;
+    private @Nullable ReplicaLink lastIndex;
+    private int lastIndexGeneration;
+
+    public Router(Context context, Shard parts, Dispatch dispatch) {
+        this.context = context;
+        shard = parts.index;
+        rules = parts.rules;
+        replicas = parts.replicas;
+        sessionOrderQueue = parts.sessionOrderQueue;
+        this.dispatch = dispatch;
+        table = dispatch.table;
+        backlog = dispatch.backlog;
+        rejects = new Rejects(context, replicas, dispatch);
+        giveUp = rejects::giveUp;
+        handover = new Handover(context.clock());
+        quoteDates = new QuoteDates(parts::streamPosition);
+    }
+
+    /** Takes an action that its session has admitted. */
+    public void submit(
+            Session session,
+            long request,
+            Action action,
+            boolean resubmission,
+            Deadline deadline,
+            @Nullable Naming naming) {
+        long nowNs = context.loop().recentNanoTime();
+        long expiresNs = deadline.expiryOf(action.kind);
+        boolean urgent = action.kind.isUrgent();
+        boolean withinRate = urgent || rules.passes(session);
+        long awaitedLoans = withinRate ? 0 : context.rates().loansToAwait(session.key);
+        RejectCause bar = session.tenure.barTo(action.kind);
+        boolean admitted = bar == null
+                && (withinRate || awaitedLoans > 0)
+                && isInTime(session, action, expiresNs - nowNs)
+                && table.admits(session, urgent);
+        if (!(admitted || (resubmission && table.admitsLookup(session)))
+                || (resubmission && table.hasAttemptsAt(action, MAX_ATTEMPTS_AT_ONE_ACTION))) {
+            rejects.reject(
+                    session,
+                    request,
+                    action,
+                    bar != null ? bar : withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
+            return;
+        }
+        Attempt attempt = table.add(session, action);
+        if (resubmission) {
+            table.hashAll(); // Its first attempt's event may then answer it, even if no replica will.
+        }
+        attempt.request = request;
+        attempt.naming = naming;
+        attempt.resubmission = resubmission;
+        attempt.graceMs = session.graceMs;
+        attempt.hasLoan =
+                resubmission && withinRate && !urgent && context.rates().lend(session.key);
+        attempt.awaitedLoans = awaitedLoans;
+        attempt.doubtfulEpoch = 0;
+        attempt.arrivedNs = context.clock().busyNs();
+        attempt.answerByNs = context.answerByNs(deadline);
+        attempt.receivedNs = nowNs;
+        attempt.expiresNs = expiresNs;
+        attempt.generation = session.tenure.generation();
+        attempt.keepsGuard = !session.tenure.isConnection();
+        attempt.turn = sessionOrderQueue.nextTurn();
+        quoteDates.date(attempt);
+
+        if (!admitted) {
+            rejects.turnAway(attempt, bar != null ? bar : withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
+        } else if (!withinRate) {
+            awaitLoans(attempt);
+        } else if (!route(attempt, nowNs)) {
+            hold(attempt);
+        }
+    }
+
+    /** Until then, a session's attempts may be parked, and its mass cancel would pass them. */
+    boolean awaitsSuccessor() {
+        return handover.isUnderWay();
+    }
+
+    /** A mass cancel may pass nothing of its own session's. What waits is rejected if it adds risk, and else sent. */
+    void clearWayFor(Session session, long turn) {
+        session.onPassing(shard, turn);
+        for (Attempt attempt = backlog.firstOf(session);
+                attempt != null && replicas.primary() != null;
+                attempt = backlog.firstOf(session)) {
+            if (attempt.action.kind.isUrgent()) {
+                sendWaiting(attempt);
+            } else {
+                shedOrder(attempt);
+            }
+        }
+    }
+
+    public void onReject(ReplicaLink from, long number, RejectCause cause) {
+        Attempt attempt = table.find(number);
+        if (attempt == null) {
+            return;
+        }
+        if (attempt.doubtfulEpoch != 0) {
+            awaitFirstSending(attempt);
+        } else if (attempt.awaitedLoans > 0) {
+            attempt.state = Attempt.State.IN_LINE;
+        } else if (attempt.state == Attempt.State.LOOKING_UP) {
+            rejects.onMiss(attempt, from);
+        } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
+            if (attempt.epoch == from.epoch) {
+                from.refusing = true;
+                replicas.choose();
+            }
+            onLostWithPrimary(attempt, cause);
+        } else {
+            rejects.reject(attempt, cause);
+        }
+        serveBacklog();
+    }
+
+    public void onUndecided(long number) {
+        Attempt attempt = table.find(number);
+        if (attempt != null && (attempt.state == Attempt.State.SENT || attempt.state == Attempt.State.LOOKING_UP)) {
+            rejects.giveUp(attempt);
+        }
+    }
+
+    public void onAmbiguous(long number) {
+        Attempt attempt = table.find(number);
+        if (attempt != null && attempt.doubtfulEpoch != 0) {
+            awaitFirstSending(attempt);
+        } else if (attempt != null) {
+            if (attempt.owner().isOpen()) {
+                attempt.owner().client.onInvalid(attempt.request, ChainRoots.AMBIGUOUS);
+            }
+            dispatch.forget(attempt);
+        }
+    }
+
+    /** The stream, read without a gap, has left earlier epochs behind. What it didn't show of them is dead. */
+    public void onEpochStart(int epoch) {
+        for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
+            next = attempt.newer;
+            attempt.doubtfulEpoch = attempt.doubtfulEpoch < epoch ? 0 : attempt.doubtfulEpoch;
+            if (attempt.isSentBefore(epoch)) {
+                if (!attempt.owner().isOpen()) {
+                    dispatch.forget(attempt);
+                } else {
+                    onLostWithPrimary(attempt, RejectCause.EPOCH_ENDED);
+                }
+            }
+        }
+        handover.onStreamEpoch(epoch);
+        serveBacklog();
+    }
+
+    /** Too late once the successor may have been sent something, which nothing earlier may then follow. */
+    public void onHandover(int endedEpoch) {
+        if (endedEpoch == newestEpoch) {
+            handover.begin(endedEpoch);
+        }
+    }
+
+    /** Sends what is waiting, as far as there is a primary and credit. Only cancels outlast a primary. */
+    public void serveBacklog() {
+        ReplicaLink primary = replicas.primary();
+        if (primary == null) {
+            rejects.onNoPrimary();
+            if (hadPrimary) {
+                hadPrimary = false;
+                backlog.forEach(this::keepOnlyCancel);
+            }
+            return;
+        }
+        if ((!hadPrimary || primary.epoch > newestEpoch) && !handover.isUnderWay()) {
+            handover.onPassingPossible();
+        }
+        hadPrimary = true;
+        if (primary.epoch > newestEpoch || primary.generation != primaryGeneration) {
+            int liveEpoch = primary.epoch > newestEpoch ? primary.epoch : primary.epoch + 1;
+            newestEpoch = Math.max(newestEpoch, primary.epoch);
+            primaryGeneration = primary.generation;
+            resendCancelsSentBefore(liveEpoch, primary);
+        }
+        if (handover.isCompletedBy(primary)) {
+            endHandover(true);
+        }
+        backlog.serve(primary.requests, sendWaiting);
+    }
+
+    /** Returns how long it can wait for its next turn. */
+    public long work() {
+        table.forEachOverdue(context.clock().busyNs(), giveUp);
+        repeatLostLookups();
+        if (handover.isOverdue()) {
+            endHandover(false);
+        }
+        serveBacklog();
+        if (!sessionOrderQueue.isEmpty()) {
+            sessionOrderQueue.release(leavesLine);
+        }
+        if (sessionOrderQueue.isEmpty()) {
+            quoteDates.onNoneWaiting();
+        }
+        backlog.forEachOverdue(context.clock().turnNs(), shedOrder);
+
+        return sessionOrderQueue.isEmpty() && (backlog.isEmpty() || !hadPrimary) ? Long.MAX_VALUE : Backlog.LOOK_NS;
+    }
+
+    /** Only the second sending of this cancel is known to be dead. */
+    private static void awaitFirstSending(Attempt attempt) {
+        attempt.state = Attempt.State.SENT;
+        attempt.epoch = attempt.doubtfulEpoch;
+        attempt.doubtfulEpoch = 0;
+    }
+
+    /** A replica that resubmissions were looked up in may have been left because it answers nothing. */
+    private void repeatLostLookups() {
+        ReplicaLink index = replicas.index();
+        // A link that ends is no longer the primary's, so that needs no generation.
+        boolean lostPrimary = lastPrimary != null && !lastPrimary.equals(replicas.primary());
+        lastPrimary = replicas.primary();
+        if (index == null || (!lostPrimary && index.equals(lastIndex) && index.generation == lastIndexGeneration)) {
+            return;
+        }
+        lastIndex = index;
+        lastIndexGeneration = index.generation;
+        for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
+            next = attempt.newer;
+            if (attempt.state == Attempt.State.LOOKING_UP) {
+                rejects.turnAway(attempt, attempt.lookupCause);
+            }
+        }
+    }
+
+    /** Returns false, having done nothing, if it must wait in the {@link SessionOrderQueue}. */
+    private boolean route(Attempt attempt, long nowNs) {
+        ReplicaLink primary = replicas.primary();
+        if ((primary != null || handover.isUnderWay()) && quoteDates.holdsUp(attempt)) {
+            return false;
+        }
+        if (handover.isUnderWay() && attempt.action.kind != ActionKind.CANCEL) {
+            if (sessionOrderQueue.hasMassCancelBefore(attempt)
+                    || sessionOrderQueue.blocks(attempt.action.session, attempt.turn)) {
+                return false;
+            }
+            if (!parks(attempt)) {
+                rejects.turnAway(attempt, RejectCause.EPOCH_ENDED);
+            }
+            return true;
+        }
+        if (primary == null) {
+            rejects.turnAway(attempt, rejects.ownCause());
+            return true;
+        }
+        if (isBehindUnsent(attempt)) {
+            return false;
+        }
+        if (attempt.owner().access.disowns(shard, attempt.turn)) {
+            rejects.turnAway(attempt, RejectCause.OVERLOAD);
+        } else if (primary.requests.credit(attempt.action.kind.isUrgent(), 1) > 0 && backlog.isClearFor(attempt)) {
+            dispatch.send(attempt, primary, primary.epoch, nowNs);
+        } else {
+            dispatch.enqueue(attempt, false);
+        }
+        return true;
+    }
+
+    /** Whether sending it now would break its session's order. */
+    private boolean isBehindUnsent(Attempt attempt) {
+        return attempt.action.kind != ActionKind.CANCEL
+                && sessionOrderQueue.blocks(attempt.action.session, attempt.turn);
+    }
+
+    private void hold(Attempt attempt) {
+        attempt.state = Attempt.State.IN_LINE;
+        sessionOrderQueue.add(attempt);
+    }
+
+    /** Repeats before it may give their allowance back. It is looked up meanwhile, since it needs none if it is one too. */
+    private void awaitLoans(Attempt attempt) {
+        ReplicaLink primary = replicas.primary();
+        if (primary == null || !dispatch.hasRoomToLookUp(attempt, primary)) {
+            rejects.turnAway(attempt, RejectCause.RATE_LIMIT);
+        } else if (attempt.resubmission) {
+            attempt.lookupCause = RejectCause.RATE_LIMIT;
+            dispatch.send(attempt, primary, Attempt.LOOKUP);
+            sessionOrderQueue.add(attempt);
+        } else {
+            hold(attempt);
+        }
+    }
+
+    private boolean leavesLine(Attempt attempt) {
+        long nowNs = context.loop().nanoTime();
+        if (nowNs >= attempt.expiresNs
+                || (!attempt.action.kind.isUrgent() && context.clock().busyNs() - attempt.arrivedNs > LINE_LIMIT_NS)
+                || !attempt.owner().isOpen()) {
+            rejects.turnAway(attempt, attempt.awaitedLoans > 0 ? RejectCause.RATE_LIMIT : rejects.ownCause());
+            return true;
+        }
+        if (attempt.awaitedLoans > 0) {
+            if (attempt.state == Attempt.State.LOOKING_UP || context.rates().mustAwaitLoans(attempt)) {
+                return false;
+            }
+            attempt.awaitedLoans = 0;
+            if (!rules.passes(attempt.owner())) {
+                rejects.reject(attempt, RejectCause.RATE_LIMIT);
+                return true;
+            }
+        }
+        return route(attempt, nowNs);
+    }
+
+    /**
+     * A new primary takes orders before its start is final, so cancels that waited to be proved dead would come
+     * behind those. And nothing proves the fate of those on a link that broke. Sending one twice is safe, because its ID is
+     * sequenced only once.
+     */
+    private void resendCancelsSentBefore(int epoch, ReplicaLink primary) {
+        for (Attempt attempt = table.oldest(); attempt != null && dispatch.hasRoom(primary); attempt = attempt.newer) {
+            if (attempt.action.kind == ActionKind.CANCEL
+                    && attempt.isSentBefore(epoch)
+                    && !attempt.owner().access.disowns(shard, attempt.turn)
+                    && attempt.owner().isOpen()) {
+                attempt.doubtfulEpoch = attempt.epoch;
+                dispatch.send(attempt, primary, primary.epoch);
+            }
+        }
+    }
+
+    private boolean isInTime(Session session, Action action, long lifeNs) {
+        if (action.kind.isUrgent()) {
+            return action.kind == ActionKind.CANCEL || lifeNs > 0;
+        }
+        return lifeNs > 0
+                && (!replicas.isStreamBehind() || table.isQuiet(session))
+                && !backlog.turnsAway(session, action.instrument);
+    }
+
+    private void sendWaiting(Attempt attempt) {
+        ReplicaLink primary = Objects.requireNonNull(replicas.primary());
+        long nowNs = context.loop().nanoTime();
+        // Of a closed connection, only the cancels go on: its client would never hear of an order.
+        boolean wanted = attempt.action.kind == ActionKind.CANCEL
+                || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
+                        && attempt.owner().isOpen());
+        backlog.remove(attempt);
+        if (attempt.owner().access.disowns(shard, attempt.turn)) {
+            rejects.giveUp(attempt);
+            return;
+        }
+        if (wanted && !isBehindUnsent(attempt)) {
+            dispatch.send(attempt, primary, primary.epoch, nowNs);
+        } else {
+            rejects.turnAway(attempt, RejectCause.OVERLOAD);
+        }
+    }
+
+    private void shedOrder(Attempt attempt) {
+        if (!attempt.action.kind.isUrgent()) {
+            backlog.remove(attempt);
+            rejects.turnAway(attempt, RejectCause.OVERLOAD);
+        }
+    }
+
+    /** This attempt was not sequenced, but an earlier one with its ID may have been. */
+    private void onLostWithPrimary(Attempt attempt, RejectCause cause) {
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            rejects.holdOrReject(attempt, cause);
+        } else if (!parks(attempt)) {
+            rejects.turnAway(attempt, cause);
+        }
+    }
+
+    private void keepOnlyCancel(Attempt attempt) {
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            backlog.markAsHeld(attempt);
+        } else {
+            backlog.remove(attempt);
+            if (!parks(attempt)) {
+                rejects.turnAway(attempt, rejects.ownCause());
+            }
+        }
+    }
+
+    /** Cancels are held anyway. */
+    private boolean parks(Attempt attempt) {
+        boolean parks = handover.keeps(attempt) && attempt.action.kind != ActionKind.CANCEL && !isPassed(attempt);
+        if (parks) {
+            table.renumber(attempt);
+            attempt.state = Attempt.State.PARKED;
+        }
+        return parks;
+    }
+
+    /** The old primary may have turned it away and gone on, without its reject having come. */
+    private boolean isPassed(Attempt attempt) {
+        return attempt.turn <= attempt.owner().passingTurns[shard];
+    }
+
+    private void endHandover(boolean completed) {
+        for (Attempt attempt = handover.isUnderWay() ? table.oldest() : null, next; attempt != null; attempt = next) {
+            next = attempt.newer;
+            if (attempt.state == Attempt.State.PARKED && completed && !isPassed(attempt)) {
+                dispatch.enqueue(attempt, false);
+            } else if (attempt.state == Attempt.State.PARKED) {
+                rejects.turnAway(attempt, replicas.primary() == null ? rejects.ownCause() : RejectCause.EPOCH_ENDED);
+            }
+        }
+        if (handover.isUnderWay() && !completed) {
+            handover.onPassingPossible();
+        }
+        handover.end();
+    }
+}

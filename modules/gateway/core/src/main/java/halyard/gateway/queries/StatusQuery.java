@@ -1,0 +1,82 @@
+package halyard.gateway.queries;
+
+import halyard.gateway.session.ChainRoots;
+import halyard.gateway.session.Session;
+import halyard.gateway.session.Shard;
+import halyard.gateway.uplink.BustLookup;
+import halyard.gateway.uplink.ReplicaRequests;
+import halyard.orders.ByteReader;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.shardprotocol.Naming;
+import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.sbe.OrderStateDecoder;
+import org.jspecify.annotations.Nullable;
+
+/** Asks what has become of one order, once a fresh position is known. */
+final class StatusQuery extends AccountQuery {
+    private static final OrderStatus[] STATUSES = OrderStatus.values();
+
+    private final ClientId clientId;
+    /** If it has one, that says which order is meant. */
+    private final @Nullable Naming naming;
+
+    private @Nullable BustLookup bust;
+
+    StatusQuery(
+            Session session,
+            Shard shard,
+            long request,
+            int account,
+            int instrument,
+            ClientId clientId,
+            @Nullable Naming naming) {
+        super(session, shard, request, account, instrument);
+        this.clientId = clientId;
+        this.naming = naming == null || naming.isFirstId ? null : naming.asQuestion();
+    }
+
+    StatusQuery forBust(@Nullable BustLookup lookup) {
+        bust = lookup;
+        return this;
+    }
+
+    @Override
+    public boolean needsIndex() {
+        return true;
+    }
+
+    @Override
+    public void ask(ReplicaRequests replica, long id) {
+        replica.queryOrder(id, account, instrument, clientId, bust, naming);
+    }
+
+    @Override
+    public void onFirstId(Resolution resolution, ClientId firstId) {
+        if (resolution.hasFirstId()) {
+            clientId.set(firstId);
+        } else {
+            finish();
+            session.pendingQueries--;
+            session.client.onInvalid(request, ChainRoots.AMBIGUOUS);
+        }
+    }
+
+    @Override
+    public void onOrderState(OrderStateDecoder state, ByteReader openOrder) {
+        OrderStatus status = ByteReader.constant(STATUSES, state.state());
+        finish();
+        session.pendingQueries--;
+        var order = new OpenOrder();
+        if (status == OrderStatus.OPEN) {
+            order.read(openOrder);
+        } else {
+            order.clientId.set(clientId);
+            order.orderId = state.orderId();
+            order.filledQuantity = state.filledQuantity();
+            order.readEnding(openOrder);
+        }
+        session.client.onOrderStatus(request, state.position(), status, order);
+    }
+}

@@ -1,0 +1,101 @@
+package halyard.gateway.queries;
+
+import halyard.gateway.session.Session;
+import halyard.gateway.session.Shard;
+import halyard.gateway.uplink.ReplicaLink;
+import halyard.gateway.uplink.ReplicaRequests;
+import halyard.gateway.uplink.Replicas;
+import halyard.orders.FirmRequest.Verdict;
+import halyard.orders.RejectCause;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the verdicts of some shards' primaries on a firm's request. */
+final class VerdictRound {
+    final Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+    boolean wasSent;
+
+    /** Of a shard that has not decided. */
+    @Nullable
+    Replicas failed;
+
+    private final Session session;
+    private final ObjLongConsumer<ReplicaLink> question;
+    private final Runnable onEnded;
+    private int unanswered;
+
+    VerdictRound(Session session, ObjLongConsumer<ReplicaLink> question, Runnable onEnded) {
+        this.session = session;
+        this.question = question;
+        this.onEnded = onEnded;
+    }
+
+    void start(List<Shard> shards, long answerByNs) {
+        unanswered = shards.size();
+        shards.forEach(shard -> shard.queries.start(new Part(shard.replicas), answerByNs));
+    }
+
+    boolean isUnderWay() {
+        return unanswered > 0;
+    }
+
+    private final class Part extends Query {
+        private final Replicas replicas;
+
+        Part(Replicas replicas) {
+            this.replicas = replicas;
+        }
+
+        @Override
+        public int firm() {
+            return session.firmId();
+        }
+
+        @Override
+        public boolean isPatient() {
+            return false;
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return !session.isOpen();
+        }
+
+        @Override
+        public @Nullable ReplicaLink addressee(Replicas all) {
+            return all.primary();
+        }
+
+        @Override
+        public void ask(ReplicaRequests to, long id) {
+            wasSent = true;
+            question.accept(Objects.requireNonNull(replica), id);
+        }
+
+        @Override
+        public void onVerdict(Verdict verdict) {
+            verdicts.add(verdict);
+            if (verdict == Verdict.NOT_OWNED) {
+                failed = replicas; // One of the two copies of the directory is about to catch up.
+            }
+            end();
+        }
+
+        @Override
+        public void onFailed(RejectCause cause) {
+            failed = replicas;
+            end();
+        }
+
+        private void end() {
+            finish();
+            if (--unanswered == 0) {
+                onEnded.run();
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package halyard.gateway.reports;
+
+import halyard.orders.SessionKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The readers in a scan, indexed so that an event costs in proportion to those who want it. */
+final class Audience {
+    private static final List<Reader> NOBODY = List.of();
+
+    private final Int2ObjectHashMap<Reader> reportsBySession = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<List<Reader>> copiesByFirm = new Int2ObjectHashMap<>();
+    private final List<Reader> venueCopies = new ArrayList<>();
+    private final List<Reader> wholeFeeds = new ArrayList<>();
+    private final Int2ObjectHashMap<List<Reader>> feedsByInstrument = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<List<Reader>> watchersByInstrument = new Int2ObjectHashMap<>();
+
+    void add(Reader reader) {
+        if (reader.isOfVenue) {
+            venueCopies.add(reader);
+        } else if (reader.isCopy) {
+            copiesByFirm
+                    .computeIfAbsent(SessionKey.firm(reader.session.key), absent -> new ArrayList<>())
+                    .add(reader);
+        } else if (!reader.isFeed) {
+            reader.sibling = reportsBySession.put(reader.session.key, reader);
+        } else if (reader.instruments == null) {
+            wholeFeeds.add(reader);
+        } else {
+            for (int instrument : reader.instruments) {
+                tableOf(reader)
+                        .computeIfAbsent(instrument, absent -> new ArrayList<>())
+                        .add(reader);
+            }
+        }
+    }
+
+    void remove(Reader reader) {
+        if (reader.isOfVenue) {
+            venueCopies.remove(reader);
+        } else if (reader.isCopy) {
+            List<Reader> copies = copiesByFirm.getOrDefault(SessionKey.firm(reader.session.key), NOBODY);
+            if (copies.remove(reader) && copies.isEmpty()) {
+                copiesByFirm.remove(SessionKey.firm(reader.session.key));
+            }
+        } else if (!reader.isFeed) {
+            removeReports(reader);
+        } else if (reader.instruments == null) {
+            wholeFeeds.remove(reader);
+        } else {
+            for (int instrument : reader.instruments) {
+                List<Reader> feeds = tableOf(reader).getOrDefault(instrument, NOBODY);
+                if (feeds.remove(reader) && feeds.isEmpty()) {
+                    tableOf(reader).remove(instrument);
+                }
+            }
+        }
+    }
+
+    /** The first of them. The others are its {@link Reader#sibling}s. */
+    @Nullable
+    Reader reportsOf(int session) {
+        return reportsBySession.get(session);
+    }
+
+    /** Those who get a copy of a session's reports. */
+    List<Reader> copiesOf(int session) {
+        return copiesByFirm.isEmpty() || SessionKey.number(session) == 0
+                ? NOBODY
+                : copiesByFirm.getOrDefault(SessionKey.firm(session), NOBODY);
+    }
+
+    List<Reader> venueCopies() {
+        return venueCopies;
+    }
+
+    List<Reader> wholeFeeds() {
+        return wholeFeeds;
+    }
+
+    List<Reader> feedsOf(int instrument) {
+        return feedsByInstrument.getOrDefault(instrument, NOBODY);
+    }
+
+    /** All who want an instrument's status changes. */
+    List<Reader> statusReadersOf(int instrument) {
+        var readers = new ArrayList<>(wholeFeeds);
+        readers.addAll(feedsOf(instrument));
+        readers.addAll(watchersByInstrument.getOrDefault(instrument, NOBODY));
+        return readers;
+    }
+
+    private void removeReports(Reader reader) {
+        int session = reader.session.key;
+        for (Reader each = reportsOf(session); each != null; each = each.sibling) {
+            if (reader.equals(each.sibling)) {
+                each.sibling = reader.sibling;
+                return;
+            }
+        }
+        if (reader.sibling == null) {
+            reportsBySession.remove(session, reader);
+        } else {
+            reportsBySession.replace(session, reader, reader.sibling);
+        }
+    }
+
+    private Int2ObjectHashMap<List<Reader>> tableOf(Reader feed) {
+        return feed.watcher == null ? feedsByInstrument : watchersByInstrument;
+    }
+}

@@ -1,0 +1,199 @@
+package halyard.gateway.reports;
+
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.gateway.session.EndCause;
+import halyard.gateway.session.Session;
+import halyard.gateway.uplink.EventFilter;
+import halyard.orders.SessionRecord;
+import halyard.orders.StatusChange;
+import halyard.shardprotocol.Topic;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One session's reports from one shard, or its feed from one shard. */
+public final class Reader {
+    private static final long UNREADABLE_LIMIT_S = 10;
+
+    final Session session;
+    public final boolean isFeed;
+    /** The feed's instruments on this shard. Null means all. */
+    final int @Nullable [] instruments;
+
+    /**
+     * Nothing behind this is sent again. It stands still while the reader is in a scan. Null means "from now", until
+     * the stream has a now.
+     */
+    @Nullable
+    Place place;
+
+    /** Set while it has no cursor and its place is only a lower bound. */
+    Starts.@Nullable Start start;
+    /** Whether only its start keeps it from the stream. */
+    boolean isAdmitted;
+    /** Its session's record has been asked for, which may show that it has nothing to replay. */
+    boolean hasAskedForRecord;
+
+    /** Until its place has passed that record's last report. */
+    @Nullable
+    SessionRecord record;
+    /** The one that it is in. */
+    @Nullable
+    Replay replay;
+
+    public long reportNumber;
+    /** Its cursor's report number, until a report has been sent. */
+    CursorCheck.@Nullable Claim claim;
+
+    /** It has yet to pass the {@link CursorCheck}, so it is in no stream. */
+    boolean doubted;
+
+    /** How far its cursor claims to have seen. Until the live stream is there too, the cursor may yet be refused. */
+    long seen;
+
+    /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
+    public boolean isCopy;
+
+    /** Of a copy: it takes the events of all firms, and not reports. */
+    boolean isOfVenue;
+
+    /** The version of the {@link EventFilter} that has its topics, or 0 if it is not counted in them. */
+    long version;
+    /** From here on the live stream has all that it wants. Null until the replica has confirmed that. */
+    @Nullable
+    Place coveredFrom = Place.START;
+
+    /** If set, it takes only status changes, and they go here and not to its session's client. */
+    @Nullable
+    Consumer<StatusChange> watcher;
+
+    /** Of a whole feed or a copy of the venue: it can do without the updates that have no trade. */
+    boolean wantsOnlyTrades;
+
+    boolean live;
+    public boolean ended;
+    /** It must leave its scan at the end of the block. */
+    boolean backedUp;
+
+    /** The next that reads the same session's reports in the same scan. */
+    @Nullable
+    Reader sibling;
+
+    private final int shard;
+    private long ackedPosition = Session.NO_POSITION;
+    // The last position that a read of history failed at, and when one first did.
+    private long unreadPosition = Session.NO_POSITION;
+    private long unreadSinceNs;
+
+    private Reader(Session session, int shard, boolean isFeed, int @Nullable [] instruments, @Nullable Cursor cursor) {
+        this.session = session;
+        this.shard = shard;
+        this.isFeed = isFeed;
+        this.instruments = instruments;
+        if (cursor != null) {
+            place = Place.after(cursor.position());
+            reportNumber = cursor.reportNumber();
+        }
+    }
+
+    public static Reader ofReports(Session session, int shard, @Nullable Cursor cursor) {
+        var reader = new Reader(session, shard, false, null, cursor);
+        reader.doubted = true; // Its session may first have to claim its number.
+        return reader;
+    }
+
+    public static Reader ofVenue(Session session, Cursor cursor, boolean onlyTrades) {
+        Reader reader = ofReports(session, cursor.shard(), cursor);
+        reader.isCopy = true;
+        reader.isOfVenue = true;
+        reader.wantsOnlyTrades = onlyTrades;
+        reader.hasAskedForRecord = true; // Its own firm's says nothing of the others.
+        return reader;
+    }
+
+    static Reader ofFeed(Session session, int shard, int @Nullable [] instruments, @Nullable Cursor cursor) {
+        return new Reader(session, shard, true, instruments, cursor);
+    }
+
+    static Reader ofStatus(Session session, int shard, int instrument, Consumer<StatusChange> watcher) {
+        var reader = new Reader(session, shard, true, new int[] {instrument}, null);
+        reader.watcher = watcher;
+        return reader;
+    }
+
+    int[] topics() {
+        if (watcher != null) {
+            return new int[0]; // Every excerpt has the controls.
+        }
+        if (!isFeed && !isOfVenue) {
+            return new int[] {session.key};
+        }
+        return instruments == null
+                ? new int[] {wantsOnlyTrades ? Topic.TRADES : Topic.EVERYTHING}
+                : Arrays.stream(instruments).map(Topic::ofInstrument).toArray();
+    }
+
+    /** Whether the live stream has left out nothing that it lacks. */
+    boolean isCovered() {
+        return coveredFrom != null && place().isReachedFrom(coveredFrom);
+    }
+
+    Place place() {
+        return Objects.requireNonNull(place);
+    }
+
+    boolean lacks(long position, long blockOffset) {
+        return position > place().position() && blockOffset >= place().offset();
+    }
+
+    /** Whether it has all the reports that the record knows of. A report's cursor names the position before it. */
+    boolean hasAllIn(SessionRecord record) {
+        boolean hasLast = !isCopy && reportNumber == record.reportNumber();
+        return record.lastReportPosition() - (hasLast ? 1 : 0) <= place().position();
+    }
+
+    /** A read that it waits for has failed. When that goes on, its client must not take the silence for no news. */
+    void onUnreadable(long position, long nowNs) {
+        if (position != unreadPosition) {
+            unreadPosition = position;
+            unreadSinceNs = nowNs;
+        } else if (!ended && nowNs - unreadSinceNs > TimeUnit.SECONDS.toNanos(UNREADABLE_LIMIT_S)) {
+            session.end(
+                    EndCause.UNAVAILABLE,
+                    "shard " + shard + "'s history at position " + position + " has been unreadable for "
+                            + UNREADABLE_LIMIT_S + " s; log on again with the cursors");
+        }
+    }
+
+    /** Whether that action's ack is the last that has gone to its client. */
+    public boolean hasJustSent(EventReader event) {
+        return ackedPosition == event.position;
+    }
+
+    void tellAck(EventReader event) {
+        if (event.beginsAnswer()) {
+            ackedPosition = event.position;
+            session.reportAck(shard, event);
+        } else {
+            session.client.onAck(event, false);
+        }
+    }
+
+    void tellVenueEvent(GroupReader group) {
+        EventKind kind = group.event.kind;
+        if (!wantsOnlyTrades || kind == EventKind.FILL || kind == EventKind.BUST) {
+            session.client.onVenueEvent(shard, group);
+        }
+    }
+
+    void tell(StatusChange change) {
+        if (watcher == null) {
+            session.client.onStatusChange(change);
+        } else {
+            watcher.accept(change);
+        }
+    }
+}

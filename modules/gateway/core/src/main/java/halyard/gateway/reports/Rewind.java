@@ -1,0 +1,50 @@
+package halyard.gateway.reports;
+
+import halyard.gateway.session.GatewayCore;
+import halyard.orders.HistoryCuts;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a client must do whose cursor has seen past a cut in a shard's history.
+ *
+ * @param position what it was told of later ones is void
+ * @param timeMicros of the last entry that was kept, or 0 if that isn't known
+ * @param resume gives all that it lacks of the history that stands, and nothing twice
+ * @param toldMicros the shard's entries with an earlier stamp were sequenced before now
+ */
+public record Rewind(long position, long timeMicros, Cursor resume, long toldMicros) {
+    public static List<Rewind> ofEach(List<Cursor> cursors, GatewayCore core) {
+        return cursors.stream()
+                .flatMap(cursor -> core.shards[cursor.shard()].cursors.rewindOf(cursor).stream())
+                .toList();
+    }
+
+    /** Empty unless a known cut affects the cursor. */
+    static Optional<Rewind> of(Cursor cursor, HistoryCuts cuts, long toldMicros) {
+        if (!cuts.reachBackTo(cursor.era())) {
+            return Optional.empty();
+        }
+        return cuts.deepestAfter(cursor.era())
+                .map(cut -> cuts.skips(cursor.era())
+                        ? to(0, 0, cursor, cuts, toldMicros)
+                        : to(cut.position(), cut.keptMicros(), cursor, cuts, toldMicros))
+                .filter(rewind -> rewind.position < cursor.seen());
+    }
+
+    /** For clients that are told nothing else. */
+    String inWords() {
+        return "; all after position " + position + " is void, so go on from position " + resume.position() + " in era "
+                + resume.era();
+    }
+
+    /** A cursor's number covers reports of its next position, so it holds only if that one stands. */
+    private static Rewind to(long position, long timeMicros, Cursor from, HistoryCuts cuts, long toldMicros) {
+        long number = from.position() < position ? from.reportNumber() : 0;
+        return new Rewind(
+                position,
+                timeMicros,
+                new Cursor(from.shard(), Math.min(from.position(), position), number, cuts.latestEra(), position),
+                toldMicros);
+    }
+}

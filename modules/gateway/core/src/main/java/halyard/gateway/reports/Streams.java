@@ -1,0 +1,272 @@
+package halyard.gateway.reports;
+
+import halyard.events.EventBlock;
+import halyard.events.EventReader;
+import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.Context;
+import halyard.gateway.directory.ShardRules;
+import halyard.gateway.queries.Queries;
+import halyard.gateway.queries.SessionRecords;
+import halyard.gateway.session.Session;
+import halyard.gateway.uplink.EventFilter;
+import halyard.orders.SessionRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * A shard's report streams and feeds. A reader is either live or behind. One that is behind costs no memory, and is
+ * served as its client drains, by a {@link Replay}: from the recent history if that reaches back far enough, or else from a
+ * replica. Replays have a budget in each turn, so no crowd holds up acks.
+ *
+ * <p>Any of these blocks may be excerpts, which serve only the readers that they cover.
+ */
+public final class Streams {
+    /** How often to look whether a client has drained. */
+    public static final long POLL_NS = 1_000_000;
+
+    /** What a turn may spend on catch-up when the live stream is idle, in bytes of history read. */
+    private static final int CATCH_UP_BYTES = 64 << 10;
+    /** Of one firm. */
+    private static final int FEEDS_LIVE_IN_A_BUSY_TURN = 16;
+
+    private static final int UPDATES_OF_A_BUSY_TURN = 16_384;
+
+    private final AwakeClock clock;
+    private final SessionRecords records;
+    private final Coverage coverage;
+    private final RecentHistory recent;
+    private final Scan live;
+    private final Replays replays;
+    /** Those that are neither live nor in a replay, and have yet to be looked at. */
+    private final ArrayDeque<Reader> loose = new ArrayDeque<>();
+    /** Those that wait for their clients, or for the live stream to cover them. */
+    private final List<Reader> blocked = new ArrayList<>();
+
+    private final Int2IntCounterMap feedsByFirm = new Int2IntCounterMap(0);
+    /** A reader can join a scan only between blocks. */
+    private boolean isReadingLive;
+
+    private long liveUpdatesThisTurn;
+    private long liveBytesThisTurn;
+    private long nextLookNs;
+    private boolean holdsReplays;
+
+    /** {@code observer} hears the live stream, and {@code onLateAck} each ack that a catch-up has sent. */
+    public Streams(
+            Context context,
+            Queries queries,
+            SessionRecords records,
+            EventFilter eventFilter,
+            ShardRules rules,
+            Scan.Observer observer,
+            Consumer<EventReader> onLateAck) {
+        this.clock = context.clock();
+        this.records = records;
+        coverage = new Coverage(eventFilter);
+        recent = new RecentHistory(context.settings().recentBytes());
+        live = new Scan(rules, observer, this::fallBehind);
+        replays = new Replays(
+                clock,
+                queries,
+                live,
+                recent,
+                (ownObserver, onBackedUp) -> new Scan(rules, ownObserver, onBackedUp),
+                onLateAck,
+                loose::add);
+    }
+
+    public boolean isStarted() {
+        return live.offset() != Place.NO_OFFSET;
+    }
+
+    /** The last position that the live stream has read to its end, or {@link Session#NO_POSITION}. */
+    public long position() {
+        return live.position();
+    }
+
+    public long offset() {
+        return live.offset();
+    }
+
+    public void start(long position, long historyOffset) {
+        live.seek(new Place(position, historyOffset, null));
+        List<Reader> early = List.copyOf(loose);
+        loose.clear();
+        early.forEach(this::add);
+    }
+
+    public void onLiveBlock(DirectBuffer buffer, int block) {
+        recent.append(buffer, block, live);
+        isReadingLive = true;
+        live.read(buffer, block);
+        isReadingLive = false;
+        liveBytesThisTurn += EventBlock.length(buffer, block);
+        liveUpdatesThisTurn += live.takeUpdates();
+        if (liveUpdatesThisTurn > UPDATES_OF_A_BUSY_TURN) {
+            dropSurplusFeeds();
+        }
+    }
+
+    /** Has the live stream take in what a reader will want. */
+    void expect(Reader reader) {
+        coverage.add(reader, live);
+    }
+
+    /** Returns whether the live stream covers more from now on. */
+    public boolean onFiltered(long version) {
+        nextLookNs = 0;
+        return coverage.onEcho(version, live);
+    }
+
+    /** Where a reader starts that wants nothing from before.  It lies before all others until the stream has started. */
+    Place now() {
+        return Place.after(live.position() + (live.isInsideGroup() ? 1 : 0));
+    }
+
+    void add(Reader reader) {
+        if (isStarted() && reader.place == null) {
+            reader.place = now();
+        }
+        if (!isStarted() || isReadingLive || !tryToGoLive(reader)) {
+            fallBehind(reader);
+        }
+    }
+
+    public void remove(Reader reader) {
+        reader.ended = true;
+        coverage.remove(reader);
+        replays.remove(reader);
+        if (reader.live) {
+            reader.live = false;
+            live.leave(reader);
+        }
+    }
+
+    /** All that the reader wants up to this position has been sent. */
+    public long positionOf(Reader reader) {
+        if (!isStarted() || reader.place == null || reader.doubted || reader.seen > live.position()) {
+            return Session.NO_POSITION;
+        }
+        return reader.live
+                ? Math.max(reader.place.position(), live.position())
+                : placeOf(reader).position();
+    }
+
+    /** Whether the reader has been sent exactly the whole groups that the live stream has read. */
+    boolean isLevel(Reader reader) {
+        return reader.live && !live.isInsideGroup() && reader.place().position() <= live.position();
+    }
+
+    /** Whether the reader has been sent nothing of the position after its own. */
+    boolean isBetweenGroups(Reader reader) {
+        return reader.live ? !live.isInsideGroup() : placeOf(reader).group() == null;
+    }
+
+    /** Whether the live stream's current action is likely to reach the reader without a trip to a replica. */
+    public boolean reportsSoon(Reader reader, EventReader event) {
+        return !reader.doubted
+                && reader.lacks(event.position, live.offset())
+                && event.reportNumber > reader.reportNumber
+                && replays.isInRecent(reader);
+    }
+
+    public void setHoldsReplays(boolean holds) {
+        holdsReplays = holds;
+    }
+
+    /** Returns how long it can wait for its next turn. */
+    public long work() {
+        // Catch-up must outrun the live stream, but not hold up its acks for long.
+        long budget = CATCH_UP_BYTES + 3 * liveBytesThisTurn;
+        liveUpdatesThisTurn = 0;
+        liveBytesThisTurn = 0;
+        if (!isStarted() || holdsReplays || (loose.isEmpty() && blocked.isEmpty() && replays.isIdle())) {
+            return Long.MAX_VALUE;
+        }
+        if (clock.nowNs() >= nextLookNs) {
+            nextLookNs = clock.nowNs() + POLL_NS;
+            blocked.removeIf(reader -> reader.ended || (isReady(reader) && loose.add(reader)));
+        }
+        placeLoose();
+        boolean hasMore = replays.work(budget);
+        return placeLoose() || hasMore ? 0 : POLL_NS;
+    }
+
+    /** Returns whether there were any. */
+    private boolean placeLoose() {
+        boolean hadAny = !loose.isEmpty();
+        while (!loose.isEmpty()) {
+            Reader reader = loose.remove();
+            skipToRecord(reader);
+            if (!isReady(reader)) {
+                blocked.add(reader);
+            } else if (!tryToGoLive(reader)) {
+                replay(reader);
+            }
+        }
+        return hadAny;
+    }
+
+    /** No history is fetched for a session until its record has shown that there may be something in it. */
+    private void replay(Reader reader) {
+        if (reader.isFeed || reader.hasAskedForRecord || replays.isInRecent(reader)) {
+            replays.add(reader);
+            return;
+        }
+        reader.hasAskedForRecord = true;
+        records.read(reader.session.key, record -> {
+            reader.record = record;
+            loose.add(reader);
+        });
+    }
+
+    private void skipToRecord(Reader reader) {
+        SessionRecord record = reader.record;
+        if (record != null && reader.hasAllIn(record)) {
+            reader.record = null;
+            reader.place = reader.place()
+                    .orLater(record.position() > live.position() ? live.place() : Place.after(record.position()));
+        }
+    }
+
+    private static Place placeOf(Reader reader) {
+        return reader.replay == null ? reader.place() : reader.replay.placeOf(reader);
+    }
+
+    private void fallBehind(Reader reader) {
+        reader.live = false;
+        loose.add(reader);
+    }
+
+    private boolean tryToGoLive(Reader reader) {
+        if (reader.place().isReachedFrom(live.place()) && isReady(reader)) {
+            reader.live = true;
+            live.join(reader);
+        }
+        return reader.live;
+    }
+
+    private static boolean isReady(Reader reader) {
+        return !reader.ended
+                && reader.coveredFrom != null
+                && !reader.session.start.isHeld()
+                && reader.session.outflow.hasRoom();
+    }
+
+    /** A firm's surplus of whole feeds goes on as a catch-up, which gets only what the turn can spare. */
+    private void dropSurplusFeeds() {
+        feedsByFirm.clear();
+        List<Reader> feeds = live.wholeFeeds();
+        for (int i = feeds.size() - 1; i >= 0; i--) {
+            Reader reader = feeds.get(i);
+            if (feedsByFirm.incrementAndGet(reader.session.firmId()) > FEEDS_LIVE_IN_A_BUSY_TURN) {
+                live.leave(reader);
+                fallBehind(reader);
+            }
+        }
+    }
+}

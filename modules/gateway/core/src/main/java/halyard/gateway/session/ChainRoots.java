@@ -1,0 +1,302 @@
+package halyard.gateway.session;
+
+import halyard.gateway.orders.Name;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.SessionKey;
+import halyard.shardprotocol.Naming;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A FIX or WebSocket client may name an amendment that has no ack, and the primary may never hear of that one. So its
+ * connection remembers the ID that each such chain began with, and counts its requests in their attempt tags. This only
+ * repeats the client's own words: the {@link halyard.shardprotocol.NamingRule} decides what they mean.
+ */
+public final class ChainRoots {
+    public static final String AMBIGUOUS = "ambiguous chain, so no order was touched; give the first ID";
+
+    /** As the instrument of a request that didn't give it rightly, and as the account too if that was wrong. */
+    public static final int ANY_SCOPE = 0;
+
+    public static final int MAX_LINKS = 1024;
+    /** A connection keeps so many even if its firm is over its share of the worker's budget. */
+    static final int ASSURED_LINKS = 16;
+
+    /** Tags wrap round, so only the latest half of them are compared. */
+    private static final int COMPARED_TAGS = Action.MAX_ATTEMPT_TAG / 2;
+
+    /**
+     * @param namedAt the count of the request that named it
+     * @param clientTag of the new order that had its ID then, if the client gave one
+     * @param logon the positions that are known to lie before that request
+     * @param usesBefore how often its ID had been given by then
+     * @param isResent that request was first sent on an earlier connection, so no count tells it from a reuse
+     */
+    private record Root(
+            Name name,
+            boolean isFirstId,
+            long namedAt,
+            int clientTag,
+            LogonPositions logon,
+            Uses uses,
+            long usesBefore,
+            boolean isResent) {
+        boolean isReused() {
+            return uses.given != usesBefore;
+        }
+    }
+
+    /** @param clientTag of the request that is likeliest to have the amendment's ID in the journal, if the client gave one */
+    private record Link(Root root, int clientTag) {}
+
+    /** Of an ID, for as long as it is some link's root. */
+    private static final class Uses {
+        int links;
+        long given;
+    }
+
+    private final int session;
+    private final LongSupplier generation;
+    private final Supplier<LogonPositions> logonPositions;
+    /** Of an instrument's shard. */
+    private final IntToLongFunction knownPosition;
+
+    private final BooleanSupplier sendsAsSharer;
+    private final FairBudget budget;
+    private final long seed;
+    /** It is random, so that two senders of one ID give it different tags. */
+    private final int firstTag;
+
+    /** By the amendment's own ID, oldest first. */
+    private final Map<Name, Link> links = new LinkedHashMap<>();
+
+    private final Map<Name, Uses> usesOfRoots = new HashMap<>();
+    private final Naming ofNewOrder = new Naming();
+    private long count;
+    /** Null until the client gives a tag of its own. */
+    private @Nullable RecentOrderTags clientTags;
+    /** Whether any name in the tables may have {@link #ANY_SCOPE}. */
+    private boolean hasVagueNames;
+
+    public ChainRoots(
+            int session,
+            LongSupplier generation,
+            Supplier<LogonPositions> logonPositions,
+            IntToLongFunction knownPosition,
+            BooleanSupplier sendsAsSharer,
+            FairBudget budget,
+            RandomGenerator random) {
+        this.session = session;
+        this.generation = generation;
+        this.logonPositions = logonPositions;
+        this.knownPosition = knownPosition;
+        this.sendsAsSharer = sendsAsSharer;
+        this.budget = budget;
+        seed = random.nextLong();
+        firstTag = random.nextInt(Action.MAX_ATTEMPT_TAG);
+    }
+
+    public boolean isEmpty() {
+        return links.isEmpty();
+    }
+
+    /**
+     * Call it for each order and amendment as it is read, whatever becomes of it. One that has no attempt tag gets the
+     * connection's count.
+     *
+     * @param firstId of the order that a report has shown its reference to mean, if any
+     * @return what to submit it with. For a new order that only says whether it may be a root.
+     */
+    public @Nullable Naming note(Action action, @Nullable ClientId firstId) {
+        return note(action, linkOfReference(action), firstId, false);
+    }
+
+    /** The same for an amendment whose reference is a first ID by its client's word. No link then stands in its way. */
+    public @Nullable Naming noteByFirstId(Action action) {
+        return note(action, null, null, false);
+    }
+
+    /** The same for a FIX message that was first sent on an earlier connection. */
+    public @Nullable Naming noteResent(Action action) {
+        return note(action, linkOfReference(action), null, true);
+    }
+
+    /** For a question about the order that an ID means. */
+    public Naming ask(Action scope, ClientId id, @Nullable ClientId firstId) {
+        return naming(scope, id, firstId, linkOf(scope, id));
+    }
+
+    /** Whether a client's own tag would make this new use of a chain's ID pass for an earlier one. */
+    public boolean wouldPassForEarlier(Action action) {
+        if (links.isEmpty() || action.attemptTag == Action.NO_ATTEMPT) {
+            return false;
+        }
+        Name own = nameOf(action, action.clientId);
+        return (links.containsKey(own) || usesOfRoots.containsKey(own))
+                && Math.floorMod(action.attemptTag - tagOf(oldestCount()), Action.MAX_ATTEMPT_TAG)
+                        < count - oldestCount();
+    }
+
+    /** The action's ID has been given to a request that leaves no link. */
+    public void onOtherUse(Action action) {
+        if (links.isEmpty()) {
+            return;
+        }
+        if (action.instrument == ANY_SCOPE) {
+            Stream.concat(links.keySet().stream(), usesOfRoots.keySet().stream())
+                    .filter(name -> name.id.equals(action.clientId))
+                    .filter(name ->
+                            name.account == action.account || name.account == ANY_SCOPE || action.account == ANY_SCOPE)
+                    .toList()
+                    .forEach(this::onUse);
+            return;
+        }
+        onUse(nameOf(action, action.clientId));
+        if (hasVagueNames) {
+            onUse(vagueNameOf(action.account, action.clientId));
+            onUse(vagueNameOf(ANY_SCOPE, action.clientId));
+        }
+    }
+
+    /** From now on the journal says what the action's ID means. */
+    public void onAck(Action action) {
+        if (!links.isEmpty()) {
+            unlink(nameOf(action, action.clientId));
+        }
+    }
+
+    public void close() {
+        List.copyOf(links.keySet()).forEach(this::unlink);
+    }
+
+    private @Nullable Naming note(Action action, @Nullable Link via, @Nullable ClientId firstId, boolean isResent) {
+        boolean isCounted = action.attemptTag == Action.NO_ATTEMPT;
+        if (!isCounted) {
+            noteClientTag(action);
+        }
+        Naming naming = action.hasRef() ? naming(action, action.refId, firstId, via) : null;
+        // A sharer's amendments never count as earlier, so a root would only refuse those that were sequenced.
+        if (naming != null && !sendsAsSharer.getAsBoolean() && (via != null || !action.refId.equals(action.clientId))) {
+            link(action, via != null ? via.root : newRoot(action, naming, isResent));
+        } else {
+            onOtherUse(action);
+        }
+        if (isCounted) {
+            action.attemptTag = tagOf(count++);
+        }
+        return naming == null ? ofNewOrder : naming;
+    }
+
+    private void noteClientTag(Action action) {
+        if (clientTags == null) {
+            clientTags = new RecentOrderTags(seed);
+        }
+        if (action.kind == ActionKind.NEW) {
+            clientTags.note(action);
+        }
+    }
+
+    private int clientTagOfOrder(Action scope, ClientId id, int otherwise) {
+        return clientTags == null ? otherwise : clientTags.tagOf(scope, id, otherwise);
+    }
+
+    private Naming naming(Action scope, ClientId reference, @Nullable ClientId firstId, @Nullable Link via) {
+        // With a link, the report may be of another session's use of the ID.
+        Naming naming = Naming.of(firstId != null && via == null ? firstId : reference);
+        naming.isFirstId = firstId != null && via == null;
+        if (via != null) {
+            Root root = via.root;
+            naming.root.set(root.name.id);
+            naming.rootIsFirstId = root.isFirstId;
+            naming.rootIsReused = root.isReused();
+            naming.session = session;
+            naming.generation = generation.getAsLong();
+            naming.logonPosition = root.logon.ofShardWith(scope.instrument);
+            naming.oldestTag = tagOf(oldestCount());
+            naming.rootTag = tagOf(Math.max(root.namedAt, oldestCount()));
+            naming.ownTag = tagOf(count);
+            if (clientTags != null && scope.instrument != ANY_SCOPE) {
+                naming.readPosition = knownPosition.applyAsLong(scope.instrument);
+                naming.referenceClientTag = via.clientTag;
+                naming.rootClientTag = root.clientTag;
+            }
+        }
+        return naming;
+    }
+
+    private @Nullable Link linkOfReference(Action action) {
+        return action.hasRef() ? linkOf(action, action.refId) : null;
+    }
+
+    private @Nullable Link linkOf(Action scope, ClientId id) {
+        Link link = links.isEmpty() ? null : links.get(nameOf(scope, id));
+        if (link == null && hasVagueNames) {
+            link = links.getOrDefault(vagueNameOf(scope.account, id), links.get(vagueNameOf(ANY_SCOPE, id)));
+        }
+        return link != null && link.root.isResent && link.root.isReused() ? null : link;
+    }
+
+    private Root newRoot(Action amendment, Naming naming, boolean isResent) {
+        Name name = nameOf(amendment, naming.reference.copy());
+        Uses uses = usesOfRoots.computeIfAbsent(name, absent -> new Uses());
+        int clientTag = clientTagOfOrder(amendment, name.id, Action.NO_ATTEMPT);
+        return new Root(name, naming.isFirstId, count, clientTag, logonPositions.get(), uses, uses.given, isResent);
+    }
+
+    private void link(Action amendment, Root root) {
+        root.uses.links++;
+        onOtherUse(amendment);
+        hasVagueNames = root.name.instrument == ANY_SCOPE || (hasVagueNames && !links.isEmpty());
+        int clientTag = clientTagOfOrder(amendment, amendment.clientId, amendment.attemptTag);
+        links.put(nameOf(amendment, amendment.clientId.copy()), new Link(root, clientTag));
+        budget.add(SessionKey.firm(session), 1);
+        if (links.size() > MAX_LINKS || (links.size() > ASSURED_LINKS && budget.isOver(SessionKey.firm(session)))) {
+            unlink(links.keySet().iterator().next());
+        }
+    }
+
+    private void onUse(Name name) {
+        unlink(name);
+        Uses uses = usesOfRoots.get(name);
+        if (uses != null) {
+            uses.given++;
+        }
+    }
+
+    private void unlink(Name name) {
+        Link link = links.remove(name);
+        if (link != null) {
+            budget.add(SessionKey.firm(session), -1);
+            if (--link.root.uses.links == 0) {
+                usesOfRoots.remove(link.root.name);
+            }
+        }
+    }
+
+    private Name nameOf(Action scope, ClientId id) {
+        return new Name(seed, scope.account, scope.instrument, id);
+    }
+
+    private Name vagueNameOf(int account, ClientId id) {
+        return new Name(seed, account, ANY_SCOPE, id);
+    }
+
+    private long oldestCount() {
+        return Math.max(0, count - COMPARED_TAGS);
+    }
+
+    private int tagOf(long number) {
+        return (int) ((firstTag + number) % Action.MAX_ATTEMPT_TAG) + 1;
+    }
+}

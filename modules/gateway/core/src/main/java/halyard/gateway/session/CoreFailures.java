@@ -1,0 +1,27 @@
+package halyard.gateway.session;
+
+import java.util.regex.Pattern;
+
+/** Tells a failure of the core from one of an adapter. */
+final class CoreFailures {
+    private static final Pattern CORE_CLASS = Pattern.compile(
+            "halyard\\.gateway\\.(base|uplink|directory|queries|reports|orders|feed|trades|session)\\..*");
+
+    private CoreFailures() {}
+
+    /** Whether the failure cut code of the core short, and so may have left it half changed. */
+    static boolean passedThroughCore(Throwable failure) {
+        StackTraceElement[] frames = failure.getStackTrace();
+        for (StackTraceElement frame : frames) {
+            if (frame.getClassName().equals(GuardedClient.class.getName())) {
+                return false; // It catches, so the core's frames below it go on.
+            }
+            // A default method of Client runs as part of its adapter.
+            if (CORE_CLASS.matcher(frame.getClassName()).matches()
+                    && !frame.getClassName().equals(Client.class.getName())) {
+                return true;
+            }
+        }
+        return frames.length == 0; // Compiled code leaves out the trace of an exception that it throws often.
+    }
+}

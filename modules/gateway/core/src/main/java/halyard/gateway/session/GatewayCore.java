@@ -1,0 +1,466 @@
+package halyard.gateway.session;
+
+import halyard.events.EventReader;
+import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.Context;
+import halyard.gateway.base.CoreLimits;
+import halyard.gateway.base.Meters;
+import halyard.gateway.base.SharedLimits;
+import halyard.gateway.directory.DirectoryCopies;
+import halyard.gateway.directory.Instruments;
+import halyard.gateway.directory.Login;
+import halyard.gateway.directory.Logins;
+import halyard.gateway.feed.FeedRounds;
+import halyard.gateway.orders.RateLimits;
+import halyard.gateway.orders.Repeats;
+import halyard.gateway.queries.TripCarrier;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.reports.HeldStarts;
+import halyard.gateway.uplink.Uplink;
+import halyard.orders.Action;
+import halyard.orders.Definitions;
+import halyard.orders.DirectoryMark;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.orders.Sharding;
+import halyard.orders.Site;
+import halyard.runtime.Duty;
+import halyard.runtime.Loop;
+import halyard.venue.Firm;
+import halyard.venue.Instrument;
+import halyard.venue.Venue;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
+public final class GatewayCore implements Duty {
+
+    private static final String INTERNAL_ERROR = "the gateway had an internal error; log on again with the cursors";
+
+    public final Context context;
+    public final Shard[] shards;
+    public final Presence presence;
+    public final HeldStarts heldStarts;
+    public final Repeats repeats;
+    public final SessionTicks ticks;
+    public final FeedRounds feeds;
+    private final DirectoryCopies directory;
+
+    private final Logins logins;
+    private final Instruments instruments;
+    private final NamedSessions named = new NamedSessions();
+    private final Set<Session> openSessions = new LinkedHashSet<>();
+    private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
+
+    private final ArrayDeque<Session> failed = new ArrayDeque<>();
+    private @Nullable TripCarrier trips;
+    private @Nullable RuntimeException damage;
+
+    /** The {@link Logins#version} that all sessions have been held against. */
+    private int reviewedLogins;
+
+    /** A core by itself, with links of its own. */
+    public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
+        this(
+                venue,
+                Uplink.ofOneCore(venue, site, settings),
+                new Logins(),
+                new SharedLimits(settings),
+                loop,
+                new Meters());
+    }
+
+    /** The cores of one node share its uplink, logins and limits. */
+    public GatewayCore(Venue venue, Uplink uplink, Logins logins, SharedLimits limits, Loop loop, Meters meters) {
+        GatewaySettings settings = uplink.settings;
+        var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
+        instruments = new Instruments(this::announce);
+        context = new Context(
+                venue,
+                uplink.site,
+                loop,
+                uplink.attach(loop),
+                settings,
+                clock,
+                meters,
+                instruments,
+                new CoreLimits(limits, meters),
+                new RateLimits(loop, limits));
+        ticks = new SessionTicks(clock);
+        feeds = new FeedRounds(loop);
+        repeats = new Repeats(clock);
+        heldStarts = new HeldStarts(context);
+        this.logins = logins;
+        shards = new Shard[venue.shardCount()];
+        presence = new Presence(context.loop(), clock, shards);
+        Arrays.setAll(shards, index -> new Shard(context, index, 0, named, this::onRules, this::onControl));
+        directory = new DirectoryCopies(context, logins, shards);
+        startCarryingTrips();
+    }
+
+    private void startCarryingTrips() {
+        if (!logins.isOfFeedNode() && shards.length > 1) {
+            trips = new TripCarrier(context.clock(), shards, context.uplink().isFirst);
+        }
+    }
+
+    /** The firm that a key logs on as, if any. */
+    public @Nullable Login authenticate(String key) {
+        return logins.find(key);
+    }
+
+    /** See {@link Logins#isSurelyBad}. */
+    public boolean isSurelyBad(String key) {
+        return logins.isSurelyBad(key, context.loop().nanoTime());
+    }
+
+    public Logins logins() {
+        return logins;
+    }
+
+    /** Takes a changed venue file, and ends the sessions whose keys it revokes. */
+    public void update(Venue venue) {
+        directory.onFile(venue);
+        reviewSessions();
+    }
+
+    /** See {@link Venue#fingerprint}. Call it now and then, since links come and go. */
+    public void tellVenueFile(long fingerprint) {
+        for (Shard shard : shards) {
+            shard.replicas.tellVenueFile(fingerprint);
+        }
+    }
+
+    /** What is listed now. Look an instrument up for each request, since more may be listed at any time. */
+    public Instruments instruments() {
+        return instruments;
+    }
+
+    /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
+    public boolean knowsAllListings() {
+        return Arrays.stream(shards).allMatch(directory::knowsListingsOf);
+    }
+
+    /** Whether news may have piled up unread, so that it trusts no listing for the moment. */
+    public boolean hasJustPaused() {
+        return context.clock().hasJustPaused(context.loop().nanoTime());
+    }
+
+    /** The shards for which {@link #knowsAllListings} is false. */
+    public List<Integer> shardsOfUnknownListings() {
+        return Arrays.stream(shards)
+                .filter(shard -> !directory.knowsListingsOf(shard))
+                .map(shard -> shard.index)
+                .toList();
+    }
+
+    /** Whether a client that is told {@link #instruments} now would miss none but those of a shard that is away. */
+    public boolean hasListingsToTell() {
+        return directory.hasListingsToTell();
+    }
+
+    /** See {@link DirectoryCopies#hasHeardPromptShards}. */
+    public boolean hasHeardPromptShards() {
+        return directory.hasHeardPromptShards();
+    }
+
+    /** What a shard's journal defines, as far as this core has heard. For reading only. */
+    public Definitions definitionsOf(int shard) {
+        return shards[shard].rules.definitions;
+    }
+
+    public boolean isFullFor(Login login) {
+        return !context.limits().shared.sessions.hasRoomFor(login.firm().id());
+    }
+
+    /**
+     * Hears a failure that an adapter has caught, outside any call from this core. The adapter closes the connection
+     * that it was serving. If the failure came through the core, all sessions end too, and the core starts anew.
+     */
+    public void recoverFrom(RuntimeException failure) {
+        if (CoreFailures.passedThroughCore(failure)) {
+            restart(failure);
+        } else {
+            context.loop().survive("closes a connection", failure);
+        }
+    }
+
+    /**
+     * Starts a session, beside any others with its name. The client hears nothing during this call.
+     *
+     * @param number the session's name within the firm, or 0 for one without actions and reports
+     * @param cursors must have passed {@link Cursor#problem}
+     */
+    public Session open(Login login, int number, List<Cursor> cursors, Client client) {
+        Session session = add(login, number, cursors, client);
+        if (SessionKey.mayBeGivenToAName(number)) {
+            claims.add(session.claimNumber(List.copyOf(cursors)));
+            context.loop().wake();
+        } else {
+            session.startReports(cursors);
+        }
+        return session;
+    }
+
+    /** The same, for an adapter that has made any {@linkplain NumberOwner claim} that the number needs. */
+    public Session openClaimed(Login login, int number, Client client) {
+        Session session = add(login, number, List.of(), client);
+        session.startReports(List.of());
+        return session;
+    }
+
+    private Session add(Login login, int number, List<Cursor> cursors, Client client) {
+        int key = SessionKey.of(login.firm().id(), number);
+        var session = new Session(this, login, key, cursors, client);
+        if (number != 0) {
+            named.add(session);
+        }
+        context.limits().onSessionOpened(session.firmId());
+        openSessions.add(session);
+        return session;
+    }
+
+    /** A clock for timeouts. It leaves out the pauses of this gateway. */
+    public long awakeNs() {
+        return context.clock().nowNs();
+    }
+
+    /** The time of day, as in reports. */
+    public long wallMicros() {
+        return context.loop().wallMicros();
+    }
+
+    /** Whether this gateway can send to the shard's primary. */
+    public boolean canReach(int shard) {
+        return shards[shard].replicas.primary() != null;
+    }
+
+    /** Why a shard's primary is not answering, as far as this gateway can tell. */
+    public RejectCause absenceCause(int shard) {
+        return shards[shard].replicas.absenceCause();
+    }
+
+    /** Like {@link #awakeNs}, but long turns count in full. For promises to clients. */
+    public long busyNs() {
+        return context.clock().busyNs();
+    }
+
+    /** Of the history that this gateway's positions in a shard belong to. */
+    public int era(int shard) {
+        return shards[shard].era();
+    }
+
+    @Override
+    public long work(long nowNs) {
+        long dueNs = takeTurnOrRestart(nowNs);
+        return Math.min(dueNs, context.uplink().send(nowNs));
+    }
+
+    private long takeTurnOrRestart(long nowNs) {
+        try {
+            // The orders just read need not wait while this turn's events become acks.
+            for (Shard shard : shards) {
+                shard.replicas.sendAttempts();
+            }
+            context.uplink().receive(nowNs);
+            long dueNs = takeTurn(nowNs);
+            if (damage != null) {
+                throw damage;
+            }
+            while (!failed.isEmpty()) {
+                Session session = failed.remove();
+                if (session.isOpen()) {
+                    session.end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
+                }
+            }
+            return dueNs;
+        } catch (RuntimeException failure) {
+            restart(failure);
+            return nowNs + context.clock().tickNs();
+        }
+    }
+
+    private long takeTurn(long nowNs) {
+        context.clock().onTurn(nowNs);
+        reviewSessions();
+        presence.work();
+        // Most of a gateway's workers have no session, and a wake-up costs more than all that they then do.
+        long waitNs = (openSessions.isEmpty() ? 2 : 1) * context.clock().tickNs();
+        if (trips != null) {
+            trips.work();
+        }
+        heldStarts.work();
+        for (int left = claims.size(); left > 0; left--) {
+            NumberClaim claim = claims.remove();
+            if (!claim.work()) {
+                claims.add(claim);
+            }
+        }
+        for (int i = 0; i < shards.length; i++) {
+            if (shards[i].latestEra() > shards[i].era()) {
+                startAfresh(shards[i], "an operator resumed");
+            } else if (shards[i].replicas.mayHaveBeenMisled()) {
+                startAfresh(shards[i], "a replica raised an alarm for");
+            }
+            waitNs = Math.min(waitNs, shards[i].work());
+        }
+        waitNs = Math.min(waitNs, repeats.work());
+        waitNs = Math.min(waitNs, feeds.work(nowNs));
+        directory.work();
+
+        return nowNs + (ticks.work() ? 0 : waitNs);
+    }
+
+    public boolean isListed(int instrument) {
+        return instruments.has(instrument);
+    }
+
+    /** Also true for one that may have been listed while this gateway was not in touch with its shard. */
+    public boolean mayBeListed(int instrument) {
+        return isListed(instrument)
+                || (instrument >= 1
+                        && instrument <= Action.MAX_INSTRUMENT
+                        && !directory.knowsListingsOf(shardOf(instrument)));
+    }
+
+    /** Whether the account is the firm's, or may be for all that a cut-off gateway knows. Only the first lets it act. */
+    public boolean belongsTo(Firm firm, int account) {
+        return directory.mayBeOf(firm, account);
+    }
+
+    public boolean isDelisted(int instrument) {
+        return definitionsOf(shardOf(instrument).index).isDelisted(instrument);
+    }
+
+    public Shard shardOf(int instrument) {
+        return shards[Sharding.shardOf(instrument, shards.length)];
+    }
+
+    public List<Shard> shardsOf(int instrumentOrAll) {
+        return instrumentOrAll == 0 ? List.of(shards) : List.of(shardOf(instrumentOrAll));
+    }
+
+    /** Whether it is short of memory, and a large part of that is for the firm's clients. */
+    public boolean isShortBecauseOf(int firm) {
+        return context.limits().isShortBecauseOf(firm);
+    }
+
+    public void addBacklog(int firm, int bytes) {
+        context.limits().addBacklog(firm, bytes);
+    }
+
+    public boolean isShortOfMemory() {
+        return context.limits().isShortOfMemory();
+    }
+
+    public void onClosed(Session session) {
+        named.remove(session);
+        openSessions.remove(session);
+        presence.onClosed(session);
+        context.limits().onSessionClosed(session.firmId());
+    }
+
+    /** The core is in the middle of its work, so the session ends later in the turn. */
+    public void onClientFailed(Session session, RuntimeException failure) {
+        if (CoreFailures.passedThroughCore(failure)) {
+            damage = failure;
+        } else {
+            context.loop().survive("closes a connection", failure);
+        }
+        failed.add(session);
+    }
+
+    /** At once, since the events that follow may be on accounts that a session's login lacks. */
+    private void onRules() {
+        directory.onNews();
+        reviewSessions();
+        for (Shard shard : shards) {
+            shard.replicas.heed(DirectoryMark.endOf(shard.rules.directory()));
+        }
+    }
+
+    private void reviewSessions() {
+        if (reviewedLogins == logins.version()) {
+            return;
+        }
+        reviewedLogins = logins.version();
+        for (Shard shard : shards) {
+            shard.records.failUnsentWrites();
+        }
+        for (Session session : List.copyOf(openSessions)) {
+            Login now = session.isOpen() ? logins.renew(session.login) : session.login;
+            if (now == null) {
+                session.end(EndCause.REVOKED, "the session's key was revoked");
+            } else if (!now.equals(session.login)) {
+                session.end(EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
+            } else {
+                session.access.review();
+            }
+        }
+    }
+
+    /** Trusts nothing that the failure may have left half changed. A gateway stores nothing, so nothing is lost. */
+    private void restart(RuntimeException failure) {
+        context.loop().survive("ends its sessions and starts anew", failure);
+        List<Session> ended = List.copyOf(openSessions);
+        ended.forEach(Session::forsake);
+        ended.forEach(presence::onClosed);
+        openSessions.clear();
+        named.clear();
+        claims.clear();
+        repeats.clear();
+        feeds.clear();
+        context.limits().giveAllBack();
+        for (Shard shard : shards) {
+            replace(shard);
+        }
+        ended.forEach(session -> session.client.onEnded(EndCause.UNAVAILABLE, INTERNAL_ERROR));
+        failed.clear();
+        damage = null;
+    }
+
+    private void announce(List<Instrument> listed) {
+        Instrument first = listed.get(0);
+        String others = listed.size() == 1 ? "" : ", and " + (listed.size() - 1) + " more";
+        if (context.uplink().isFirst) {
+            context.loop().log("lists " + first.symbol() + " as instrument " + first.id() + others);
+        }
+        for (Session session : List.copyOf(openSessions)) {
+            if (session.isOpen()) {
+                session.client.onListed(listed);
+            }
+        }
+    }
+
+    /** Clients log on again, so that one check of cursors serves them and those who were away alike. */
+    private void startAfresh(Shard outdated, String cause) {
+        outdated.log("starts afresh in era " + outdated.latestEra() + ", because " + cause + " it");
+        String reason = cause + " shard " + outdated.index + "; log on again with the cursors";
+        for (Session session : List.copyOf(openSessions)) {
+            if (session.isOpen()) {
+                session.end(EndCause.OUTDATED, reason);
+            }
+        }
+        replace(outdated);
+        directory.onNews();
+    }
+
+    private void replace(Shard outdated) {
+        outdated.replicas.close();
+        instruments.forget(outdated.rules.definitions);
+        shards[outdated.index] =
+                new Shard(context, outdated.index, outdated.latestEra(), named, this::onRules, this::onControl);
+        startCarryingTrips();
+    }
+
+    private void onControl(Shard shard, EventReader event) {
+        if (trips != null && event.control != null) {
+            trips.onControl(shard, event.control);
+        }
+    }
+}

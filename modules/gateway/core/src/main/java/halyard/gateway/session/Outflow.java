@@ -1,0 +1,76 @@
+package halyard.gateway.session;
+
+import halyard.gateway.GatewaySettings;
+
+/** Watches what one client has yet to read: when its streams must pause, and when it is too slow to keep. */
+public final class Outflow {
+    private static final long STALL_LIMIT_NS = 5_000_000_000L;
+
+    private final GatewayCore core;
+    private final GatewaySettings settings;
+    private final Client client;
+    private final int firm;
+    private boolean bearsStalls;
+    private boolean overrun;
+    private long hadRoomNs;
+    private int countedBacklog;
+
+    Outflow(GatewayCore core, Client client, int firm) {
+        this.core = core;
+        this.settings = core.context.settings();
+        this.client = client;
+        this.firm = firm;
+        hadRoomNs = core.awakeNs();
+    }
+
+    /** Whether streams must stop for now. */
+    public boolean isBackedUp() {
+        return client.backlog() > settings.streamBacklogBytes();
+    }
+
+    /** Whether streams may go on again. */
+    public boolean hasRoom() {
+        boolean room = client.backlog() <= settings.streamBacklogBytes() / 2;
+        if (room) {
+            hadRoomNs = core.awakeNs();
+        }
+        return room;
+    }
+
+    /** From now on, only want of memory ends it. TCP can hide a slow reader's progress for minutes. */
+    public void bearStalls() {
+        bearsStalls = true;
+    }
+
+    /** Whether it has been behind for long, and not been seen to read. */
+    public boolean isStalled() {
+        return !hasRoom() && core.awakeNs() - hadRoomNs > STALL_LIMIT_NS;
+    }
+
+    /** Whether so much has ever waited that no more answers may be added. */
+    boolean isOverrun() {
+        overrun |= client.backlog() > settings.clientBacklogBytes();
+        return overrun;
+    }
+
+    /** Brings the gateway's totals up to date. Call it at every tick, before {@link #isTooSlow}. */
+    void count() {
+        int backlog = client.backlog();
+        if (backlog < countedBacklog) {
+            hadRoomNs = core.awakeNs();
+        }
+        core.addBacklog(firm, backlog - countedBacklog);
+        countedBacklog = backlog;
+    }
+
+    boolean isTooSlow() {
+        boolean stuck = !hasRoom() && core.isShortOfMemory();
+        // Thousands of sessions that are each too little behind to be stuck add up.
+        boolean hoards = countedBacklog > 0 && core.isShortBecauseOf(firm);
+        return (isStalled() && !bearsStalls) || stuck || hoards || isOverrun();
+    }
+
+    void close() {
+        core.addBacklog(firm, -countedBacklog);
+    }
+}

@@ -1,0 +1,157 @@
+package halyard.gateway.session;
+
+import halyard.gateway.queries.SessionRecords;
+import halyard.orders.Generation;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
+import halyard.shardprotocol.SessionWrite;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One slot of a session's record on one shard. Its user asks again whenever there is news, and now and then. */
+public final class RecordSlot {
+    private static final long RETRY_NS = 20_000_000;
+
+    private final GatewayCore core;
+    private final SessionRecords records;
+    private final int session;
+    private final SessionValue.Slot slot;
+    private final Runnable onNews;
+    private @Nullable SessionRecord record;
+    private long freshPosition;
+    private boolean isAsking;
+    private long retryNs = Long.MIN_VALUE;
+    private long writtenAt = Session.NO_POSITION;
+    private boolean metFullDisk;
+
+    /** {@code onNews} is called from inside the core. */
+    RecordSlot(GatewayCore core, int shard, int session, SessionValue.Slot slot, Runnable onNews) {
+        this.core = core;
+        this.session = session;
+        this.slot = slot;
+        this.onNews = onNews;
+        records = core.shards[shard].records;
+    }
+
+    /** One whose first reading has all that was written before now. It is of no use once {@code asker} has ended. */
+    public static RecordSlot fresh(
+            GatewayCore core, Session asker, int shard, int session, SessionValue.Slot slot, Runnable onNews) {
+        var made = new RecordSlot(core, shard, session, slot, onNews);
+        made.isAsking = true;
+        core.shards[shard].fresh.await(asker.reports(shard), position -> {
+            made.freshPosition = position;
+            made.read();
+        });
+        return made;
+    }
+
+    /** Reads the record if it must. Returns whether it is known, and {@link #write} may be called. */
+    public boolean isReady() {
+        if (isAsking || core.awakeNs() < retryNs) {
+            return false;
+        }
+        if (record == null) {
+            read();
+        }
+        return record != null;
+    }
+
+    public SessionRecord record() {
+        return Objects.requireNonNull(record);
+    }
+
+    public SessionRecord.@Nullable Stored stored() {
+        return record().in(slot);
+    }
+
+    public @Nullable String text() {
+        SessionRecord.Stored stored = stored();
+        return stored == null ? null : stored.value().text();
+    }
+
+    /** If another has written meanwhile, this comes to nothing, and the slot then shows that one's value. */
+    void write(String text) {
+        write(text, Generation.NONE);
+    }
+
+    /** It also comes to nothing if the shard {@link #refuses} that generation by then. */
+    public void write(String text, long generation) {
+        var write = new SessionWrite(new SessionValue(session, slot, version() + 1, text), generation);
+        isAsking = true;
+        records.write(write, answer -> {
+            if (take(answer)) {
+                onWritten(write);
+            }
+            onNews.run();
+        });
+    }
+
+    /** Whether the record has a higher generation. */
+    public boolean refuses(long generation) {
+        return generation != Generation.NONE && record().versionOf(SessionValue.Slot.GENERATION) > generation;
+    }
+
+    /** The position of the last value that this object has written, or {@link Session#NO_POSITION}. */
+    public long writtenAt() {
+        return writtenAt;
+    }
+
+    public boolean hasMetFullDisk() {
+        return metFullDisk;
+    }
+
+    /** It tries until the shard has answered, and needs no more turns. */
+    void setUnlessItIs(String text) {
+        Runnable retry = () -> records.retryLater(session, () -> setUnlessItIs(text));
+        records.read(session, answer -> {
+            if (!take(answer)) {
+                retry.run();
+            } else if (!text.equals(text())) {
+                records.write(new SessionValue(session, slot, version() + 1, text), written -> {
+                    if (written == null) {
+                        retry.run();
+                    }
+                });
+            }
+        });
+    }
+
+    /** Finds out what others have written since. Call it only when it {@link #isReady}. */
+    public void read() {
+        isAsking = true;
+        records.read(session, answer -> {
+            take(answer);
+            onNews.run();
+        });
+    }
+
+    private boolean take(@Nullable SessionRecord answer) {
+        isAsking = false;
+        if (answer == null || answer.position() < freshPosition) {
+            pause();
+            return false;
+        }
+        record = answer;
+        freshPosition = answer.position(); // A replica may be behind the primary that answered a write.
+        return true;
+    }
+
+    private void onWritten(SessionWrite write) {
+        SessionValue value = write.value();
+        SessionRecord.Stored stored = stored();
+        if (stored != null && stored.value().equals(value)) {
+            writtenAt = stored.position();
+        } else if (version() < value.version() && !refuses(write.generation())) {
+            metFullDisk = true;
+            pause();
+        }
+    }
+
+    public long version() {
+        return record().versionOf(slot);
+    }
+
+    private void pause() {
+        retryNs = core.awakeNs() + RETRY_NS;
+    }
+}

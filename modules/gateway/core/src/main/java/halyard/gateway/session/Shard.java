@@ -1,0 +1,328 @@
+package halyard.gateway.session;
+
+import halyard.events.EventBlock;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.gateway.base.Context;
+import halyard.gateway.directory.ShardRules;
+import halyard.gateway.orders.Acks;
+import halyard.gateway.orders.Dispatch;
+import halyard.gateway.orders.Lookups;
+import halyard.gateway.orders.MassCancels;
+import halyard.gateway.orders.Router;
+import halyard.gateway.orders.SessionOrderQueue;
+import halyard.gateway.queries.Barriers;
+import halyard.gateway.queries.FreshRounds;
+import halyard.gateway.queries.Queries;
+import halyard.gateway.queries.Ranks;
+import halyard.gateway.queries.SessionRecords;
+import halyard.gateway.reports.CursorCheck;
+import halyard.gateway.reports.LatestSequences;
+import halyard.gateway.reports.Scan;
+import halyard.gateway.reports.Streams;
+import halyard.gateway.uplink.EventFilter;
+import halyard.gateway.uplink.RepeatedGroup;
+import halyard.gateway.uplink.ReplicaLink;
+import halyard.gateway.uplink.ReplicaListener;
+import halyard.gateway.uplink.Replicas;
+import halyard.orders.Era;
+import halyard.orders.RejectCause;
+import halyard.orders.Setting;
+import halyard.runtime.AckStage;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.agrona.DirectBuffer;
+
+/** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
+public final class Shard implements ReplicaListener, Scan.Observer {
+    public final int index;
+    final EventFilter eventFilter;
+    public final Replicas replicas;
+    public final Queries queries;
+    public final FreshRounds fresh;
+    public final SessionRecords records;
+    /** Only shard 0 gives any. */
+    public final Ranks ranks;
+
+    public final Barriers barriers;
+    public final SessionOrderQueue sessionOrderQueue;
+
+    public final ShardLease lease;
+    public final Router router;
+    public final Lookups lookups;
+    public final MassCancels massCancels;
+    public final ShardRules rules;
+    public final Streams streams;
+    public final LatestSequences sequences;
+    public final CursorCheck cursors;
+    public final Acks acks;
+
+    private final Context context;
+    private final NamedSessions sessions;
+    private final Runnable onRules;
+    private final BiConsumer<Shard, EventReader> onControl;
+
+    private final EventBlock blocks = new EventBlock();
+    private long lastStampMicros;
+    private int era;
+    private long trailsWholeFrom = Long.MAX_VALUE;
+    private int latestEra;
+
+    /** Replicas in an era before {@code era} are not believed. */
+    Shard(
+            Context context,
+            int index,
+            int era,
+            NamedSessions sessions,
+            Runnable onRules,
+            BiConsumer<Shard, EventReader> onControl) {
+        this.onControl = onControl;
+        this.onRules = onRules;
+        this.context = context;
+        this.sessions = sessions;
+
+        this.index = index;
+        this.era = era;
+        latestEra = era;
+        eventFilter = new EventFilter();
+        replicas = new Replicas(context, index, eventFilter, this);
+        queries = new Queries(context, index, replicas);
+        fresh = new FreshRounds(queries);
+        records = new SessionRecords(context.loop(), queries);
+        rules = new ShardRules(context, index);
+        sessionOrderQueue = new SessionOrderQueue();
+        lease = new ShardLease(context, records);
+        ranks = new Ranks(context.loop(), queries, replicas);
+        barriers = new Barriers(this);
+        var dispatch = new Dispatch(context, this);
+        router = new Router(context, this, dispatch);
+        acks = new Acks(context, this, dispatch, sessions);
+        massCancels = new MassCancels(context, this);
+        lookups = new Lookups(context, replicas);
+        sequences = new LatestSequences(context, index, queries);
+        streams = new Streams(context, queries, records, eventFilter, rules, this, acks::onLateAck);
+        cursors = new CursorCheck(context, this, queries);
+    }
+
+    /** Events before this position may lack the latest ID of an order that was amended under 0.1.0. */
+    public long trailsWholeFrom() {
+        return trailsWholeFrom;
+    }
+
+    @Override
+    public int era() {
+        return era;
+    }
+
+    @Override
+    public long streamPosition() {
+        return streams.position();
+    }
+
+    @Override
+    public long streamOffset() {
+        return streams.offset();
+    }
+
+    /** The latest that this gateway has heard to be final. Its stream may be behind that. */
+    public long knownPosition() {
+        ReplicaLink primary = replicas.primary();
+        return Math.max(streams.position(), primary == null ? 0 : primary.position);
+    }
+
+    /** If it is later than {@link #era}, what has been read may be lost, and this object must be replaced. */
+    int latestEra() {
+        return latestEra;
+    }
+
+    @Override
+    public void onEpoch(int epoch) {
+        latestEra = Math.max(latestEra, Era.of(epoch));
+        era = streams.isStarted() ? era : latestEra;
+    }
+
+    /** Returns how long it can wait for its next turn. */
+    long work() {
+        replicas.work();
+        long backlogNs = router.work();
+        lookups.work();
+        queries.work();
+        sequences.work(streams.position());
+        long waitNs = Math.min(backlogNs, Math.min(cursors.work(), streams.work()));
+        records.work();
+        waitNs = Math.min(waitNs, Math.min(ranks.work(), barriers.work()));
+        lease.work(replicas.primary());
+        replicas.flushAttempts();
+        return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
+    }
+
+    @Override
+    public void onReplicaChanged(ReplicaLink replica) {
+        // The stream must start before any attempt is sent, or an attempt could be sequenced unseen.
+        if (!streams.isStarted() && replica.isServing()) {
+            streams.start(replica.position, replica.historyOffset);
+            sequences.start(replica.position);
+        }
+        if (replica.isServing() && replica.position >= streams.position()) {
+            lastStampMicros = replica.booksMicros;
+        }
+        if (replica.isServing() && Era.of(replica.epoch) == era) {
+            trailsWholeFrom = Math.min(trailsWholeFrom, replica.trailsWholeFrom);
+        }
+        if (replica.hasHandedOver) {
+            router.onHandover(replica.epoch);
+        }
+        replicas.choose();
+        router.serveBacklog();
+    }
+
+    /** Takes whatever continues the stream, from any replica: the history is the same on all of them. */
+    @Override
+    public void onEvents(ReplicaLink from, long historyOffset, DirectBuffer buffer, int start, int end) {
+        if (!eventFilter.accepts(from.filterVersion)) {
+            return;
+        }
+        if (historyOffset < 0 || historyOffset > streams.offset()) {
+            from.drop("it left a gap in the events");
+            return;
+        }
+        long offset = historyOffset;
+        for (int block = start; block < end; block += EventBlock.length(buffer, block)) {
+            boolean intact = blocks.isIntact(buffer, block, end);
+            offset += intact ? EventBlock.span(buffer, block) : 0;
+            if (intact && offset <= streams.offset()) {
+                continue;
+            }
+            if (!intact || EventBlock.position(buffer, block) != streams.position() + 1) {
+                from.drop("its events don't continue those already read");
+                return;
+            }
+            int epoch = EventBlock.epoch(buffer, block);
+            onEpoch(epoch);
+            if (latestEra > era) {
+                return;
+            }
+            if (replicas.onStreamEpoch(epoch)) {
+                router.onEpochStart(epoch);
+            }
+            streams.onLiveBlock(buffer, block);
+            if (block + EventBlock.length(buffer, block) == end) {
+                lastStampMicros = EventBlock.timeMicros(buffer, block);
+                long ageMicros = context.loop().wallMicros() - EventBlock.timeMicros(buffer, block);
+                context.loop()
+                        .time(AckStage.STAMP_TO_GATEWAY, from == replicas.primary(), ageMicros * 1000, end - start);
+            }
+        }
+    }
+
+    @Override
+    public void onFiltered(long version) {
+        if (streams.onFiltered(version)) {
+            replicas.releaseAttempts(version);
+        }
+    }
+
+    @Override
+    public void onReject(ReplicaLink from, long number, RejectCause cause) {
+        if (MassCancels.owns(number)) {
+            massCancels.onReject(number);
+        } else if (Lookups.owns(number)) {
+            lookups.onReject(number, cause);
+        } else {
+            router.onReject(from, number, cause);
+        }
+    }
+
+    @Override
+    public void onGuarded(long connection, int graceMs) {
+        lease.onGuarded(connection, graceMs);
+    }
+
+    @Override
+    public void onUnguarded(long connection, long disconnect) {
+        lease.onUnguarded(connection, disconnect);
+    }
+
+    @Override
+    public void onHolder(int session, long generation) {
+        sessions.of(session).forEach(connection -> connection.tenure.onHolder(index, generation));
+        massCancels.onHolder(session, generation);
+        lease.onHolder(session, generation);
+    }
+
+    @Override
+    public void onAmbiguous(long number) {
+        router.onAmbiguous(number);
+    }
+
+    @Override
+    public void onUndecided(long number) {
+        if (Lookups.owns(number)) {
+            lookups.onReject(number, RejectCause.OVERLOAD);
+        } else {
+            router.onUndecided(number);
+        }
+    }
+
+    @Override
+    public void onRepeat(long number, RepeatedGroup group) {
+        if (MassCancels.owns(number)) {
+            massCancels.onRepeat(number, group.first());
+        } else if (Lookups.owns(number)) {
+            lookups.onRepeat(number, group);
+        } else {
+            acks.onRepeat(number, group);
+        }
+    }
+
+    @Override
+    public void onRules(long position, int lastRetiredInstrument, List<Setting> settings) {
+        rules.onRules(position, lastRetiredInstrument, settings);
+        onRules.run();
+    }
+
+    @Override
+    public int directoryVersion() {
+        return rules.definitions.directory().version();
+    }
+
+    @Override
+    public void onQueryAnswer(MessageHeaderDecoder header, DirectBuffer frame) {
+        queries.onAnswer(header, frame);
+    }
+
+    /** Whether this gateway would have heard of a definition that is not brand new. */
+    public boolean knowsRules() {
+        return rules.isKnown() && replicas.isCurrent();
+    }
+
+    /** Of the latest entry that this gateway knows of. */
+    public long lastStampMicros() {
+        return lastStampMicros;
+    }
+
+    /** The time of day by which to judge expiries, so that one gateway's wrong clock changes no answer. */
+    public long marketMicros() {
+        return replicas.correctedMicros(
+                context.loop().wallMicros(), context.loop().nanoTime());
+    }
+
+    @Override
+    public void log(String line) {
+        context.loop().log("shard " + index + ": " + line);
+    }
+
+    @Override
+    public void onEvent(EventReader event, DirectBuffer buffer, int start) {
+        if (event.kind == EventKind.CONTROL) {
+            massCancels.onEvent(event);
+            onControl.accept(this, event);
+            return;
+        }
+        acks.onEvent(event, buffer, start, streams);
+        if (event.endsStep) {
+            sequences.onSequenced(event.action.instrument, event.result.sequence);
+        }
+    }
+}

@@ -1,0 +1,221 @@
+package halyard.gateway.session;
+
+import halyard.gateway.queries.RankSearch;
+import halyard.orders.ActionKind;
+import halyard.orders.Generation;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's way to its {@link Generation}. It judges nothing: the shards say who holds the session.
+ *
+ * <p>A generation counts only for what its client sends after the offer. A logon can be read long after its client has moved on, and
+ * its rank would then stop the successor.
+ */
+public final class Tenure {
+    /** What a logon says of its generation. */
+    public enum Claim {
+        SHARES,
+        WANTS_OFFER,
+        /** It has had an offer, and counts up from that. */
+        BRINGS_OWN,
+        /** The logon's answer stands for the offer, and whatever comes next for its echo. */
+        LEAVES_TO_GATEWAY
+    }
+
+    private enum State {
+        /** Session 0, or one that many HTTP requests use. It is a sharer that has no connection. */
+        UNCONNECTED,
+        SHARING,
+        /** Shard 0 has yet to give its rank. */
+        RANKING,
+        /** The client has yet to show that it has had the offer. */
+        OFFERED,
+        AWAITING_OWN,
+        /** It has the generation that the gateway gave it, and has yet to use it. So it is in nobody's way, and nobody ends it. */
+        LISTENING,
+        NUMBERED,
+        /** A shard has a higher generation, so it is about to end. */
+        PASSED
+    }
+
+    private final GatewayCore core;
+    private final Session session;
+
+    private State state = State.UNCONNECTED;
+    private Claim claim = Claim.SHARES;
+    private @Nullable RankSearch search;
+    private long offer = Generation.NONE;
+    private long generation = Generation.NONE;
+    private LogonPositions logonPositions = LogonPositions.NONE;
+    private boolean isAnswered;
+    private boolean hasSpokenSinceAnswer;
+    private boolean isStated;
+
+    Tenure(GatewayCore core, Session session) {
+        this.core = core;
+        this.session = session;
+    }
+
+    /** Call it as a connection logs on. */
+    public void begin(Claim itsClaim) {
+        if (SessionKey.number(session.key) == 0) {
+            return;
+        }
+        claim = itsClaim;
+        state = switch (claim) {
+            case SHARES -> State.SHARING;
+            case BRINGS_OWN -> State.AWAITING_OWN;
+            case WANTS_OFFER, LEAVES_TO_GATEWAY -> State.RANKING;
+        };
+        if (state == State.RANKING) {
+            if (session.client.keepsCursors()) {
+                session.start.awaitOffer(claim == Claim.LEAVES_TO_GATEWAY);
+            }
+            search = RankSearch.start(
+                    core.shards, session.key, () -> state == State.RANKING && session.isOpen(), this::onRank);
+        }
+    }
+
+    /** Call it just before the logon's answer is sent. */
+    public void onAnswer() {
+        isAnswered = true;
+        if (state == State.RANKING) {
+            logonPositions = LogonPositions.of(core.shards);
+        }
+        if (state == State.OFFERED && claim == Claim.WANTS_OFFER) {
+            session.client.onOffer(offer);
+        }
+    }
+
+    /** Takes the generation that the client gives. Returns why that can't be done, or null. */
+    public @Nullable String take(long stated) {
+        if (state == State.UNCONNECTED || state == State.SHARING || isStated) {
+            return "a connection has one generation, and a sharer or session 0 has none";
+        }
+        String problem = Generation.problem(stated, core.wallMicros());
+        if (problem == null && state != State.PASSED) {
+            isStated = true;
+            session.start.onOffer();
+            number(stated);
+        }
+        return problem;
+    }
+
+    /** What its requests carry from now on. Without one they are a sharer's. */
+    public long generation() {
+        return generation;
+    }
+
+    /** What tells earlier actions from the present request, if its logon was answered with no rank. */
+    LogonPositions logonPositions() {
+        return hasSpokenSinceAnswer ? logonPositions : LogonPositions.NONE;
+    }
+
+    /** The generation that its rank gives it, though it may not have taken that yet. */
+    public long offer() {
+        return offer;
+    }
+
+    /** Until then its client may have given the logon up. */
+    public boolean hasSpokenSinceAnswer() {
+        return hasSpokenSinceAnswer;
+    }
+
+    public boolean isRanking() {
+        return state == State.RANKING;
+    }
+
+    /** Whether its logon has promised a generation that it has yet to give. */
+    boolean owesGeneration() {
+        return state == State.AWAITING_OWN;
+    }
+
+    boolean isNumbered() {
+        return state == State.NUMBERED;
+    }
+
+    /** If not, its orders leave the session's cancel-on-disconnect as it is. */
+    public boolean isConnection() {
+        return state != State.UNCONNECTED;
+    }
+
+    /** Why it may not send such an action for now, or null. After the logon's answer, an action must keep its place. */
+    public @Nullable RejectCause barTo(ActionKind kind) {
+        if (state == State.NUMBERED || kind == ActionKind.CANCEL) {
+            return null;
+        }
+        return switch (state) {
+            case UNCONNECTED, SHARING, LISTENING, NUMBERED -> null;
+            case PASSED -> RejectCause.OVERLOAD;
+            case RANKING ->
+                claim == Claim.LEAVES_TO_GATEWAY && !isAnswered
+                        ? null
+                        : Objects.requireNonNull(search).delay();
+            // Had it come after the answer, it would have ended this state.
+            case OFFERED -> claim == Claim.LEAVES_TO_GATEWAY ? null : RejectCause.NO_PRIMARY;
+            case AWAITING_OWN -> RejectCause.NO_PRIMARY;
+        };
+    }
+
+    /** Hears that a shard has journaled a generation of its session. */
+    public void onHolder(int shard, long holder) {
+        if (state == State.NUMBERED && generation < holder) {
+            state = State.PASSED;
+            if (isStated && session.isOpen()) {
+                session.client.onLaterGeneration(shard, holder);
+            }
+            core.presence.dismiss(session, EndCause.SUPERSEDED, "a later connection has the session");
+        }
+    }
+
+    /** Call it before anything that is to carry its generation. */
+    public void onUse() {
+        if (state == State.LISTENING) {
+            number(generation);
+        }
+    }
+
+    /** Whether its request for cancel-on-disconnect may go to the shards. While it has no rank, that is a sharer's. */
+    boolean mayAskForGuard() {
+        return state == State.SHARING || state == State.NUMBERED || (state == State.RANKING && hasSpokenSinceAnswer);
+    }
+
+    void onInput() {
+        if (hasSpokenSinceAnswer || !isAnswered) {
+            return;
+        }
+        hasSpokenSinceAnswer = true;
+        if (state == State.OFFERED && claim == Claim.LEAVES_TO_GATEWAY) {
+            state = State.LISTENING;
+            generation = offer;
+        }
+        if (session.graceMs != 0) {
+            onUse();
+            core.presence.onChanged(session);
+        }
+    }
+
+    private void onRank(long rank) {
+        if (isAnswered && claim == Claim.LEAVES_TO_GATEWAY) {
+            // It has no way to show that it outlived this rank, which may be above its own next connection's.
+            core.presence.dismiss(session, EndCause.UNAVAILABLE, "shard 0 is back; log on again to place orders");
+            return;
+        }
+        state = State.OFFERED;
+        offer = Generation.firstOf(rank, core.context.loop().random());
+        if (isAnswered) {
+            session.client.onOffer(offer);
+        } else {
+            session.start.onOffer();
+        }
+    }
+
+    private void number(long itsGeneration) {
+        state = State.NUMBERED;
+        generation = itsGeneration;
+        core.presence.onChanged(session);
+    }
+}

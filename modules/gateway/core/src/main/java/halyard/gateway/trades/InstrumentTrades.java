@@ -1,0 +1,107 @@
+package halyard.gateway.trades;
+
+import halyard.gateway.feed.Renderings;
+import halyard.orders.CallKind;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One instrument's {@link TradeSummary}. Any thread may read it, and the keeper builds the next. */
+public final class InstrumentTrades {
+    public static final int TRADES_KEPT = 100;
+
+    /** More are kept until {@link #age} has seen them published so many times, so that a stream misses none of a burst. */
+    static final int FRESH_ROUNDS = 3;
+
+    /** The sequence number that was published at each of the last rounds, oldest first. */
+    private final long[] publishedAtRound = new long[FRESH_ROUNDS];
+
+    private ArrayDeque<TapeEntry> tape = new ArrayDeque<>(0);
+    /** The tape's {@link TapeEntry#netTrades}. At least so many of its trades stand. */
+    private int netTrades;
+
+    private Candles candles = Candles.NONE;
+    private long correctedPrice;
+    private Map<CallKind, TradeSummary.Official> officialPrices = Map.of();
+    private volatile TradeSummary summary = TradeSummary.empty();
+
+    public TradeSummary summary() {
+        return summary;
+    }
+
+    /** Of the latest entry, published or not. */
+    long lastSequence(long otherwise) {
+        return tape.isEmpty() ? otherwise : tape.getLast().sequence;
+    }
+
+    /** Goes back to a summary, whose chain it takes over. */
+    void restore(TradeSummary earlier) {
+        tape.clear();
+        earlier.newestFirst().forEach(tape::addFirst);
+        netTrades = tape.stream().mapToInt(TapeEntry::netTrades).sum();
+        candles = earlier.candles();
+        correctedPrice = earlier.correctedPrice();
+        officialPrices = earlier.officialPrices();
+        summary = earlier;
+    }
+
+    void addTrade(TapeEntry trade, int maxMinutes) {
+        link(trade);
+        correctedPrice = 0;
+        candles = candles.withTrade(trade, maxMinutes);
+    }
+
+    void addBust(TapeEntry bust) {
+        link(bust);
+        correctedPrice = correctedPrice == bust.price ? 0 : correctedPrice;
+        candles = candles.withBust(bust);
+    }
+
+    void reprice(Repricing done) {
+        candles = candles.with(done);
+    }
+
+    void correctLastPrice(long price) {
+        correctedPrice = price;
+    }
+
+    void setOfficialPrice(CallKind kind, TradeSummary.Official official) {
+        var prices = new HashMap<>(officialPrices);
+        prices.compute(kind, (unused, last) -> official.price() == 0 ? null : official);
+        officialPrices = Map.copyOf(prices);
+    }
+
+    void publish(long position) {
+        summary =
+                new TradeSummary(position, tape.peekLast(), candles, correctedPrice, officialPrices, new Renderings());
+    }
+
+    /** Counts a round, and lets go of the whole sequence numbers that are no longer fresh. */
+    void age() {
+        System.arraycopy(publishedAtRound, 1, publishedAtRound, 0, FRESH_ROUNDS - 1);
+        publishedAtRound[FRESH_ROUNDS - 1] = summary.sequence();
+        // A cut of the history gives sequence numbers out again.
+        trimThrough(Math.min(publishedAtRound[0], summary.sequence()));
+    }
+
+    int freshCount() {
+        return Math.max(0, netTrades - TRADES_KEPT);
+    }
+
+    void trimThrough(long sequence) {
+        int before = tape.size();
+        while (netTrades > TRADES_KEPT && tape.getFirst().sequence <= sequence) {
+            netTrades -= tape.removeFirst().netTrades();
+            tape.getFirst().older = null;
+        }
+        if (before > 4 * tape.size()) {
+            tape = new ArrayDeque<>(tape); // It never shrinks by itself.
+        }
+    }
+
+    private void link(TapeEntry entry) {
+        entry.older = tape.peekLast();
+        tape.add(entry);
+        netTrades += entry.netTrades();
+    }
+}

@@ -1,0 +1,21 @@
+package halyard.gateway.trades;
+
+/** The first, highest, lowest and last price of some trades. */
+public record Prices(long open, long high, long low, long close) {
+    public static final Prices NONE = of(0);
+
+    static Prices of(long price) {
+        return new Prices(price, price, price, price);
+    }
+
+    boolean has(long price) {
+        return price == open || price == high || price == low || price == close;
+    }
+
+    Prices followedBy(Prices next) {
+        if (open == 0 || next.open == 0) {
+            return open == 0 ? next : this;
+        }
+        return new Prices(open, Math.max(high, next.high), Math.min(low, next.low), next.close);
+    }
+}
