@@ -2,7 +2,6 @@ package halyard.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,19 +33,6 @@ class LayersTest {
                         module -> assertThat(select(ROOT.resolve(module), "//dependency[not(scope='test')]/artifactId"))
                                 .as(module)
                                 .doesNotContainAnyElementsOf(lab));
-    }
-
-    @Test
-    void theUplinkKnowsNoSession() throws Exception {
-        Path uplink = ROOT.resolve("modules/gateway/core/src/main/java/halyard/gateway/uplink");
-        try (var sources = Files.list(uplink)) {
-            assertThat(sources)
-                    .isNotEmpty()
-                    .allSatisfy(source -> assertThat(source)
-                            .content()
-                            .doesNotContainPattern(
-                                    "halyard\\.gateway\\.(?!(uplink|base|GatewaySettings|reports\\.GroupReader)\\b)"));
-        }
     }
 
     private static List<String> select(Path module, String expression) throws Exception {

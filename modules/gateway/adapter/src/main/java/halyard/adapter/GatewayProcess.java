@@ -2,7 +2,7 @@ package halyard.adapter;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import halyard.adapter.feed.FeedService;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.feed.FeedSettings;
 import halyard.gateway.pool.PoolSize;

@@ -2,7 +2,7 @@ package halyard.adapter;
 
 import halyard.adapter.feed.FeedKeeper;
 import halyard.adapter.feed.FeedService;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Logins;

@@ -1,11 +1,11 @@
 package halyard.adapter;
 
 import halyard.events.EventReader;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.OwnFill;
-import halyard.gateway.reports.Sequences;
 import halyard.gateway.session.Client;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;

@@ -1,5 +1,6 @@
 package halyard.gateway;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.session.GatewayCore;

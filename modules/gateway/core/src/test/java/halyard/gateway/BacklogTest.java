@@ -6,6 +6,7 @@ import static halyard.gateway.TestVenue.sell;
 import static halyard.orders.Site.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Site;

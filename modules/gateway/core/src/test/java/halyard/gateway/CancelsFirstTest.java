@@ -7,6 +7,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.shardprotocol.sbe.Phase;

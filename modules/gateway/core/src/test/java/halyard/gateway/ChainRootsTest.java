@@ -4,8 +4,8 @@ import static halyard.gateway.TestVenue.amend;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.FairBudget;
 import halyard.gateway.session.ChainRoots;
-import halyard.gateway.session.FairBudget;
 import halyard.gateway.session.LogonPositions;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;

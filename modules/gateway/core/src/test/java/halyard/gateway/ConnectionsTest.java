@@ -5,6 +5,7 @@ import static halyard.gateway.TestVenue.cancel;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.reports.Cursor;
 import halyard.orders.Action;
 import halyard.orders.Site;

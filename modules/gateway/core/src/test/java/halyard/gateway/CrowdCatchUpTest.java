@@ -2,6 +2,7 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.reports.Cursor;
 import halyard.orders.Site;
 import java.util.ArrayList;

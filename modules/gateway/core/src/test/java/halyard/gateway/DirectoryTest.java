@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.Books;
 import halyard.fakeruntime.FakeLoop;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.session.Client;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;

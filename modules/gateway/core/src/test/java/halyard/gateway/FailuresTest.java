@@ -3,10 +3,11 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.EndCause;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.directory.Login;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.session.Client;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.GatewayCore;
 import halyard.orders.Site;
 import halyard.venue.Firm;

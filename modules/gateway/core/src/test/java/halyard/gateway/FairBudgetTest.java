@@ -2,7 +2,7 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.session.FairBudget;
+import halyard.gateway.base.FairBudget;
 import org.junit.jupiter.api.Test;
 
 class FairBudgetTest {

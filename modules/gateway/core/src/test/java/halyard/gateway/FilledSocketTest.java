@@ -4,6 +4,7 @@ import static halyard.gateway.TestVenue.sell;
 import static halyard.orders.Site.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.GatewaySettings;
 import org.junit.jupiter.api.Test;
 
 /** How much a gateway reads of a client that sends faster than its turns read. */

@@ -3,6 +3,7 @@ package halyard.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.reports.Cursor;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;

@@ -7,6 +7,7 @@ import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.events.EventWriter;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.binary.BinaryServer;

@@ -4,6 +4,7 @@ import static halyard.orders.Site.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.ListingDigest;
+import halyard.gateway.base.GatewaySettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,6 +3,7 @@ package halyard.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.events.EventReader;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.orders.Lookup;
 import halyard.gateway.session.Client;
 import halyard.gateway.session.GatewayCore;

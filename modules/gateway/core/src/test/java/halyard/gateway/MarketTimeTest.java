@@ -3,6 +3,7 @@ package halyard.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.session.GatewayCore;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;

@@ -4,6 +4,7 @@ import static halyard.gateway.TestVenue.buy;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;

@@ -3,6 +3,7 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;

@@ -4,6 +4,7 @@ import static halyard.gateway.ReportsTest.numbers;
 import static halyard.gateway.TestVenue.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.reports.Cursor;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;

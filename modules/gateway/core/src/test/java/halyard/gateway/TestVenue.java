@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.session.GatewayCore;
 import halyard.orders.Action;

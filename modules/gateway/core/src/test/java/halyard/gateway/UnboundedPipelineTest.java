@@ -6,6 +6,7 @@ import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.KnownBug;
+import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import java.util.stream.IntStream;

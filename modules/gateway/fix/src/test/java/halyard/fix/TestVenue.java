@@ -11,7 +11,7 @@ import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FreePorts;
 import halyard.fix.resume.Mark;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.Meters;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.session.GatewayCore;

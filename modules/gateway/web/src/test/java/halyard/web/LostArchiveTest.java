@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.util.List;

@@ -5,7 +5,7 @@ import static halyard.web.SimulatedPort.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.util.List;

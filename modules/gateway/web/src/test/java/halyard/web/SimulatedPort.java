@@ -9,7 +9,7 @@ import halyard.fakeruntime.FakeChannelLoop;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.Meters;
 import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.pool.PoolThread;

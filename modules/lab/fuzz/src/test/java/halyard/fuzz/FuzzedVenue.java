@@ -9,7 +9,7 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.Gateway;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;

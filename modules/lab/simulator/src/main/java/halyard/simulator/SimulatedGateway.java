@@ -7,7 +7,7 @@ import halyard.fakeruntime.FakeChannelLoop;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fix.FixAdapter;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.feed.FeedSettings;
 import halyard.runtime.Address;

@@ -6,7 +6,7 @@ import halyard.adapter.feed.FeedKeeper;
 import halyard.adapter.feed.FeedService;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.feed.FeedHub;
 import halyard.gateway.feed.FeedSettings;
 import halyard.gateway.reports.Cursor;

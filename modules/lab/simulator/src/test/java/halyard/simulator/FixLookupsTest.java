@@ -3,7 +3,7 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.engine.ReplicaSettings;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Site;
 import halyard.venue.Service;
 import java.util.List;

@@ -3,7 +3,7 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.session.GatewayCore;
 import halyard.orders.Directory;
 import halyard.orders.Revocation;

@@ -7,7 +7,7 @@ import halyard.adapter.feed.FeedKeeper;
 import halyard.adapter.feed.FeedService;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.feed.FeedHub;
 import halyard.gateway.feed.FeedSettings;
 import halyard.gateway.session.GatewayCore;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.events.EventReader;
 import halyard.fakeruntime.FakeWorld;
+import halyard.gateway.base.EndCause;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.OwnFill;
-import halyard.gateway.reports.Sequences;
 import halyard.gateway.session.Client;
-import halyard.gateway.session.EndCause;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;

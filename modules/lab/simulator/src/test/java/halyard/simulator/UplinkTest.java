@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Logins;

@@ -1,11 +1,11 @@
 package halyard.adapter.feed;
 
 import halyard.adapter.QuietClient;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.Sequences;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.orders.ByteWriter;

@@ -1,9 +1,9 @@
 package halyard.adapter.feed;
 
 import halyard.gateway.feed.ShardFeed;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.Sequences;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.orders.ByteReader;

@@ -1,10 +1,10 @@
 package halyard.adapter.feed;
 
 import halyard.adapter.QuietClient;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.gateway.trades.Repricing;

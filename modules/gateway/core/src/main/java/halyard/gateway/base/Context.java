@@ -1,9 +1,7 @@
 package halyard.gateway.base;
 
-import halyard.gateway.GatewaySettings;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.orders.RateLimits;
-import halyard.gateway.session.Deadline;
 import halyard.gateway.uplink.WorkerPort;
 import halyard.orders.Site;
 import halyard.runtime.Loop;

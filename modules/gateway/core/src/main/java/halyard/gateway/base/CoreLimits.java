@@ -1,6 +1,5 @@
 package halyard.gateway.base;
 
-import halyard.gateway.session.FairBudget;
 import halyard.runtime.SharedBudget;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,8 +1,5 @@
 package halyard.gateway.base;
 
-import halyard.gateway.GatewaySettings;
-import halyard.gateway.session.FairBudget;
-import halyard.gateway.session.FairPlaces;
 import halyard.runtime.SharedBudget;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

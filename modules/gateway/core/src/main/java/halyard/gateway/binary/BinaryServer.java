@@ -1,10 +1,10 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.CloseCode;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.FairPlaces;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.pool.WorkerPool;
-import halyard.gateway.session.FairPlaces;
 import halyard.gateway.session.GatewayCore;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;

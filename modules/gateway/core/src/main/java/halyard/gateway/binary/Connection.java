@@ -2,14 +2,14 @@ package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.events.EventReader;
+import halyard.gateway.base.Deadline;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.queries.RiskRequests;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.Rewind;
-import halyard.gateway.session.Deadline;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.Presence;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.SocketQueue;

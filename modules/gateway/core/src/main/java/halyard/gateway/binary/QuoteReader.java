@@ -4,7 +4,7 @@ import halyard.clientprotocol.Layout;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.MassQuoteDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
-import halyard.gateway.session.Deadline;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.session.Session;
 import halyard.orders.Action;
 import halyard.orders.MassQuote;

@@ -21,7 +21,7 @@ import halyard.clientprotocol.sbe.StatusCode;
 import halyard.clientprotocol.sbe.UnknownEncoder;
 import halyard.events.EventReader;
 import halyard.gateway.queries.ViewPart;
-import halyard.gateway.reports.OwnFill;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MarketControl;

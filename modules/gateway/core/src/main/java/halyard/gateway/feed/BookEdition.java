@@ -1,5 +1,6 @@
 package halyard.gateway.feed;
 
+import halyard.gateway.trades.Renderings;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import java.util.List;

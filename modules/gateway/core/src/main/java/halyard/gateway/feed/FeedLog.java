@@ -1,7 +1,7 @@
 package halyard.gateway.feed;
 
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.Sequences;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;

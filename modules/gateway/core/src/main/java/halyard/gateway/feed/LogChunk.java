@@ -1,7 +1,8 @@
 package halyard.gateway.feed;
 
+import halyard.gateway.queries.Sequences;
+import halyard.gateway.reports.Encodings;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.Sequences;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package halyard.gateway.feed;
 
-import halyard.gateway.reports.Sequences;
-import halyard.gateway.session.EndCause;
+import halyard.gateway.base.EndCause;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Shard;
 import halyard.orders.FeedNotice;

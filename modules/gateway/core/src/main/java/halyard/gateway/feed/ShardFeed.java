@@ -1,8 +1,9 @@
 package halyard.gateway.feed;
 
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.Sequences;
+import halyard.gateway.trades.Renderings;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MarketPhase;

@@ -1,7 +1,7 @@
 package halyard.gateway.orders;
 
 import halyard.gateway.base.Context;
-import halyard.gateway.session.Deadline;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.uplink.RepeatedGroup;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.Replicas;

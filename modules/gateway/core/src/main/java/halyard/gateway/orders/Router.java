@@ -1,9 +1,9 @@
 package halyard.gateway.orders;
 
 import halyard.gateway.base.Context;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.session.ChainRoots;
-import halyard.gateway.session.Deadline;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.ReplicaLink;

@@ -2,8 +2,8 @@ package halyard.gateway.queries;
 
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.Context;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.reports.Streams;
-import halyard.gateway.session.Deadline;
 import halyard.gateway.uplink.AnswerCheck;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.Replicas;

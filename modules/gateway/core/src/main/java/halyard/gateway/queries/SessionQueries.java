@@ -1,8 +1,8 @@
 package halyard.gateway.queries;
 
+import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.Permissions;
 import halyard.gateway.reports.StatusWatch;
-import halyard.gateway.session.Deadline;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Shard;

@@ -1,6 +1,5 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.reports.Sequences;
 import halyard.orders.ByteReader;
 import halyard.orders.OpenOrder;
 import java.util.ArrayList;

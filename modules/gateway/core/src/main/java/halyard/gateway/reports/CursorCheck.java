@@ -2,8 +2,8 @@ package halyard.gateway.reports;
 
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.Context;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.queries.Queries;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.Shard;
 import java.util.LinkedHashSet;
 import java.util.Optional;

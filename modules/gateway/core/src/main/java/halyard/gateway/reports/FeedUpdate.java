@@ -1,6 +1,5 @@
 package halyard.gateway.reports;
 
-import halyard.gateway.feed.Encodings;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Side;

@@ -4,6 +4,7 @@ import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.Context;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.queries.Queries;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.View;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.session.Session;

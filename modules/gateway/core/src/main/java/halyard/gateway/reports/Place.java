@@ -1,5 +1,6 @@
 package halyard.gateway.reports;
 
+import halyard.gateway.uplink.GroupReader;
 import org.jspecify.annotations.Nullable;
 
 /**

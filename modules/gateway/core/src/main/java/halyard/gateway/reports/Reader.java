@@ -2,9 +2,9 @@ package halyard.gateway.reports;
 
 import halyard.events.EventKind;
 import halyard.events.EventReader;
-import halyard.gateway.session.EndCause;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.session.Session;
-import halyard.gateway.uplink.EventFilter;
+import halyard.gateway.uplink.GroupReader;
 import halyard.orders.SessionRecord;
 import halyard.orders.StatusChange;
 import halyard.shardprotocol.Topic;
@@ -60,7 +60,7 @@ public final class Reader {
     /** Of a copy: it takes the events of all firms, and not reports. */
     boolean isOfVenue;
 
-    /** The version of the {@link EventFilter} that has its topics, or 0 if it is not counted in them. */
+    /** The version of the {@code EventFilter} that has its topics, or 0 if it is not counted in them. */
     long version;
     /** From here on the live stream has all that it wants. Null until the replica has confirmed that. */
     @Nullable

@@ -7,6 +7,8 @@ import halyard.events.PublicEvents;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.session.Client;
 import halyard.gateway.session.Session;
+import halyard.gateway.uplink.GroupReader;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
 import halyard.orders.Side;
 import halyard.orders.StatusChange;

@@ -1,7 +1,6 @@
 package halyard.gateway.reports;
 
-import halyard.gateway.session.Client;
-import halyard.gateway.session.EndCause;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Shard;
@@ -66,7 +65,7 @@ public final class SessionStart implements HeldStarts.Hold {
         }
     }
 
-    /** Whether the adapter must hold the logon's answer, and all else that it would send, until {@link Client#onHoldEnded}. */
+    /** Whether the adapter must hold the logon's answer, and all else that it would send, until {@code Client.onHoldEnded}. */
     public boolean isHeld() {
         return isHeld;
     }
@@ -96,7 +95,7 @@ public final class SessionStart implements HeldStarts.Hold {
                 .text();
     }
 
-    /** Starts the reports that the client {@linkplain Client#defersStart has deferred} where an earlier {@link #firstLogon} says. */
+    /** Starts the reports that the client has deferred where an earlier {@link #firstLogon} says. */
     public void endDeferral(String firstLogon) {
         FirstLogon first = FirstLogon.parse(firstLogon, core.shards.length);
         if (first == null) {

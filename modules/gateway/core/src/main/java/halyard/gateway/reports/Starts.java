@@ -1,7 +1,7 @@
 package halyard.gateway.reports;
 
+import halyard.gateway.base.EndCause;
 import halyard.gateway.reports.FirstLogon.Origin;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Shard;
 import java.util.ArrayList;

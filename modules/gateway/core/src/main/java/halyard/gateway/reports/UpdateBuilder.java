@@ -1,7 +1,6 @@
 package halyard.gateway.reports;
 
 import halyard.events.PublicEvents;
-import halyard.gateway.feed.Encodings;
 import halyard.orders.Side;
 import java.util.Arrays;
 

@@ -1,5 +1,6 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.FairBudget;
 import halyard.gateway.orders.Name;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;

@@ -1,13 +1,13 @@
 package halyard.gateway.session;
 
 import halyard.events.EventReader;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.queries.Barriers;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.GroupReader;
-import halyard.gateway.reports.OwnFill;
-import halyard.gateway.reports.Sequences;
-import halyard.gateway.reports.SessionStart;
+import halyard.gateway.uplink.GroupReader;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;
@@ -67,7 +67,7 @@ public interface Client {
         return false;
     }
 
-    /** Whether the shards that it has no cursor for wait for {@link SessionStart#endDeferral}, and don't start from now. */
+    /** Whether the shards that it has no cursor for wait for {@code SessionStart.endDeferral}, and don't start from now. */
     default boolean defersStart() {
         return false;
     }
@@ -82,7 +82,7 @@ public interface Client {
         return true;
     }
 
-    /** The logon of a {@linkplain SessionStart#isHeld held} session may now be answered. */
+    /** The logon of a held session may now be answered. */
     default void onHoldEnded() {}
 
     /** One party's side of {@code event.fill}. */

@@ -1,10 +1,11 @@
 package halyard.gateway.session;
 
 import halyard.events.EventReader;
-import halyard.gateway.GatewaySettings;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.CoreLimits;
+import halyard.gateway.base.EndCause;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.DirectoryCopies;

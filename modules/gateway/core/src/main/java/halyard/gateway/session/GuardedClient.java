@@ -1,12 +1,13 @@
 package halyard.gateway.session;
 
 import halyard.events.EventReader;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.queries.Barriers;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.GroupReader;
-import halyard.gateway.reports.OwnFill;
-import halyard.gateway.reports.Sequences;
+import halyard.gateway.uplink.GroupReader;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;

@@ -1,5 +1,6 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.EndCause;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;

@@ -1,5 +1,6 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.EndCause;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package halyard.gateway.session;
 
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 
 /** Watches what one client has yet to read: when its streams must pause, and when it is too slow to keep. */
 public final class Outflow {

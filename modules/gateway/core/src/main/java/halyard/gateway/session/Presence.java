@@ -1,6 +1,7 @@
 package halyard.gateway.session;
 
 import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.SessionAccess;
 import halyard.orders.Generation;
 import halyard.runtime.Loop;

@@ -1,6 +1,9 @@
 package halyard.gateway.session;
 
 import halyard.events.EventReader;
+import halyard.gateway.base.Deadline;
+import halyard.gateway.base.EndCause;
+import halyard.gateway.base.RetryAdvice;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Permissions;
 import halyard.gateway.directory.SessionAccess;

@@ -1,5 +1,7 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.Deadline;
+
 /**
  * Sheds for a gateway whose own thread is full. Its queue is then in its clients' sockets, where no cancel can pass. So
  * a connection that has not been read to its end for long gets its new orders rejected until it has. A quiet one always has.

@@ -1,5 +1,6 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.EndCause;
 import halyard.gateway.queries.RankSearch;
 import halyard.orders.ActionKind;
 import halyard.orders.Generation;

@@ -1,6 +1,5 @@
 package halyard.gateway.trades;
 
-import halyard.gateway.feed.Renderings;
 import halyard.orders.CallKind;
 import java.util.ArrayDeque;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package halyard.gateway.trades;
 
-import halyard.gateway.feed.Renderings;
 import halyard.gateway.reports.Cursor;
 import halyard.orders.CallKind;
 import halyard.orders.Side;

@@ -1,6 +1,5 @@
 package halyard.gateway.trades;
 
-import halyard.gateway.feed.Renderings;
 import halyard.orders.CallKind;
 import halyard.orders.TradeId;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package halyard.gateway.uplink;
 
 import halyard.events.EventKind;
 import halyard.events.EventReader;
-import halyard.gateway.reports.GroupReader;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Notice;
 import halyard.orders.StepKind;

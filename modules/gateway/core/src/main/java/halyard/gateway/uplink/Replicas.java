@@ -22,6 +22,8 @@ public final class Replicas {
     private final Geography geography;
     private final AwakeClock clock;
     private final EventFilter eventFilter;
+    public final int shard;
+
     private final ReplicaListener listener;
     private final boolean logsChoices;
     /** The local one first, then by distance. */
@@ -46,6 +48,7 @@ public final class Replicas {
         this.clock = context.clock();
         this.eventFilter = eventFilter;
         this.listener = listener;
+        this.shard = shard;
         logsChoices = context.uplink().isFirst;
         geography = context.venue().geography();
         List<Site> byDistance =
@@ -57,6 +60,16 @@ public final class Replicas {
         // Longer, so that a replica that lags is left before the stream is blamed.
         streamPace = new Pace(clock, 3);
         streamPace.lagging = false;
+    }
+
+    /** See {@link ReplicaListener#era}. */
+    public int era() {
+        return listener.era();
+    }
+
+    /** See {@link ReplicaListener#streamPosition}. */
+    public long streamPosition() {
+        return listener.streamPosition();
     }
 
     /** Where attempts go. */

@@ -1,6 +1,6 @@
 package halyard.gateway.uplink;
 
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Site;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;

@@ -1,7 +1,7 @@
 package halyard.gateway.uplink;
 
-import halyard.gateway.GatewaySettings;
 import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.GatewaySettings;
 import halyard.runtime.Mailbox;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.MutableDirectBuffer;

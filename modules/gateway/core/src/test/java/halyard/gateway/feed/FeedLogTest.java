@@ -2,7 +2,7 @@ package halyard.gateway.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.reports.Sequences;
+import halyard.gateway.queries.Sequences;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 

@@ -2,7 +2,7 @@ package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.wire.MsgType;
-import halyard.gateway.session.Deadline;
+import halyard.gateway.base.Deadline;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;

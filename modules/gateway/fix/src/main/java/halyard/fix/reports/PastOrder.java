@@ -2,7 +2,7 @@ package halyard.fix.reports;
 
 import halyard.events.EventKind;
 import halyard.events.EventReader;
-import halyard.gateway.reports.OwnFill;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;

@@ -5,7 +5,7 @@ import halyard.events.EventReader;
 import halyard.fix.session.SessionContext;
 import halyard.fix.session.SharedCaches;
 import halyard.gateway.orders.Name;
-import halyard.gateway.reports.OwnFill;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;

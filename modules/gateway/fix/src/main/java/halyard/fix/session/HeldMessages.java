@@ -1,6 +1,6 @@
 package halyard.fix.session;
 
-import halyard.gateway.session.Deadline;
+import halyard.gateway.base.Deadline;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

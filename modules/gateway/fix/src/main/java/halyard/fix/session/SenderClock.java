@@ -4,7 +4,7 @@ import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
 import halyard.fix.wire.Header;
 import halyard.fix.wire.Tag;
-import halyard.gateway.session.Deadline;
+import halyard.gateway.base.Deadline;
 import halyard.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,9 +1,9 @@
 package halyard.fix.session;
 
 import halyard.fix.reports.Order;
+import halyard.gateway.base.FairPlaces;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.orders.Name;
-import halyard.gateway.session.FairPlaces;
 import halyard.orders.ClientId;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fix.RawClient;
 import halyard.fix.SharedVenue;
-import halyard.gateway.session.FairPlaces;
+import halyard.gateway.base.FairPlaces;
 import halyard.runtime.Address;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;

@@ -1,18 +1,17 @@
 package halyard.web.http;
 
 import halyard.adapter.QuietClient;
+import halyard.gateway.base.Deadline;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.queries.Freshness;
-import halyard.gateway.reports.GroupReader;
 import halyard.gateway.reports.Rewind;
-import halyard.gateway.session.Deadline;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
+import halyard.gateway.uplink.GroupReader;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.venue.Instrument;
-import halyard.web.json.BadRequest;
 import halyard.web.json.ClearingEvents;
 import halyard.web.json.Cuts;
 import halyard.web.json.Field;
@@ -75,7 +74,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
         peer.bearStalls();
     }
 
-    /** {@code openStreams} are those of this thread. Throws {@link BadRequest} before it has changed anything. */
+    /** {@code openStreams} are those of this thread. Throws {@code BadRequest} before it has changed anything. */
     static void start(
             Set<ClearingStream> openStreams, Exchange exchange, Fields fields, GatewayCore core, Login login) {
         boolean onlyTrades = exchange.asked == Route.CLEARING_TRADES;

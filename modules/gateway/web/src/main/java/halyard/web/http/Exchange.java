@@ -1,8 +1,8 @@
 package halyard.web.http;
 
 import halyard.adapter.HttpRules;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.Login;
-import halyard.gateway.session.Deadline;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.json.JsonOut;

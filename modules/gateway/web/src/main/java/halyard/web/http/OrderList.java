@@ -1,8 +1,8 @@
 package halyard.web.http;
 
+import halyard.gateway.base.FairBudget;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.queries.ViewPart;
-import halyard.gateway.session.FairBudget;
 import halyard.orders.RejectCause;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;

@@ -2,13 +2,13 @@ package halyard.web.http;
 
 import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.queries.RiskRequests;
 import halyard.gateway.queries.ViewPart;
-import halyard.gateway.reports.OwnFill;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;

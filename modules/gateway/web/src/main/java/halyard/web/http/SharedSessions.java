@@ -1,8 +1,8 @@
 package halyard.web.http;
 
+import halyard.gateway.base.FairBudget;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Login;
-import halyard.gateway.session.FairBudget;
 import halyard.gateway.session.GatewayCore;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;

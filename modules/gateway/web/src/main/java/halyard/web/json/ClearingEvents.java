@@ -1,8 +1,8 @@
 package halyard.web.json;
 
 import halyard.events.EventReader;
-import halyard.gateway.reports.GroupReader;
-import halyard.gateway.reports.OwnFill;
+import halyard.gateway.uplink.GroupReader;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Catalogue;

@@ -1,6 +1,6 @@
 package halyard.web.json;
 
-import halyard.gateway.session.Deadline;
+import halyard.gateway.base.Deadline;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.net.Peer;

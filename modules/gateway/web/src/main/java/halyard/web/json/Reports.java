@@ -2,7 +2,7 @@ package halyard.web.json;
 
 import halyard.events.EventReader;
 import halyard.gateway.directory.Login;
-import halyard.gateway.reports.OwnFill;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
 import halyard.orders.Era;

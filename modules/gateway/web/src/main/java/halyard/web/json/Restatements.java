@@ -1,7 +1,7 @@
 package halyard.web.json;
 
 import halyard.events.EventReader;
-import halyard.gateway.reports.OwnFill;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MarketControl;

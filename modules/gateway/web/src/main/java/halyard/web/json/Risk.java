@@ -1,7 +1,7 @@
 package halyard.web.json;
 
+import halyard.gateway.base.Deadline;
 import halyard.gateway.queries.RiskRequests;
-import halyard.gateway.session.Deadline;
 import halyard.gateway.session.GatewayCore;
 import halyard.orders.AccountRisk;
 import halyard.orders.ClientId;

@@ -1,10 +1,10 @@
 package halyard.web.market;
 
 import halyard.adapter.QuietClient;
+import halyard.gateway.base.EndCause;
+import halyard.gateway.base.FairPlaces;
 import halyard.gateway.directory.Login;
 import halyard.gateway.queries.Freshness;
-import halyard.gateway.session.EndCause;
-import halyard.gateway.session.FairPlaces;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.orders.RejectCause;

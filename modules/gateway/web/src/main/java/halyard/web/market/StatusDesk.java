@@ -1,9 +1,9 @@
 package halyard.web.market;
 
 import halyard.adapter.QuietClient;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.queries.StatusListener;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.orders.InstrumentStatus;

@@ -1,8 +1,8 @@
 package halyard.web.net;
 
 import halyard.adapter.TextCore;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.Login;
-import halyard.gateway.session.Deadline;
 import halyard.gateway.session.SocketQueue;
 import halyard.runtime.DetachedChannel;
 import halyard.runtime.InputClock;

@@ -1,8 +1,8 @@
 package halyard.web.net;
 
+import halyard.gateway.base.FairPlaces;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Login;
-import halyard.gateway.session.FairPlaces;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.SharedBudget;
 import io.netty.channel.socket.SocketChannel;

@@ -1,7 +1,7 @@
 package halyard.web.orders;
 
 import halyard.events.EventReader;
-import halyard.gateway.session.Deadline;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.orders.Action;

@@ -1,6 +1,6 @@
 package halyard.web.socket;
 
-import halyard.gateway.session.EndCause;
+import halyard.gateway.base.EndCause;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 
 /** Why a gateway closes a WebSocket. */

@@ -1,9 +1,9 @@
 package halyard.web.socket;
 
-import halyard.gateway.feed.Encodings;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
+import halyard.gateway.reports.Encodings;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.Sequences;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.orders.Era;

@@ -1,7 +1,7 @@
 package halyard.web.socket;
 
 import halyard.events.EventReader;
-import halyard.gateway.reports.OwnFill;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Sharding;
 import halyard.orders.StepKind;
 import halyard.venue.Instrument;

@@ -1,8 +1,8 @@
 package halyard.web.socket;
 
+import halyard.gateway.base.Deadline;
 import halyard.gateway.queries.RiskRequests;
 import halyard.gateway.reports.Cursor;
-import halyard.gateway.session.Deadline;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.SocketQueue;

@@ -1,21 +1,21 @@
 package halyard.web.socket;
 
 import halyard.events.EventReader;
+import halyard.gateway.base.Deadline;
+import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
-import halyard.gateway.feed.Encodings;
 import halyard.gateway.queries.Barriers;
+import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.Cursor;
+import halyard.gateway.reports.Encodings;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.OwnFill;
 import halyard.gateway.reports.Rewind;
-import halyard.gateway.reports.Sequences;
 import halyard.gateway.session.Client;
-import halyard.gateway.session.Deadline;
-import halyard.gateway.session.EndCause;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Presence;
 import halyard.gateway.session.Session;
+import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
 import halyard.orders.Generation;
 import halyard.orders.InstrumentStatus;

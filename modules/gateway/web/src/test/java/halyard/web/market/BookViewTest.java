@@ -3,7 +3,7 @@ package halyard.web.market;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeWorld;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.UpdateBuilder;
 import halyard.gateway.session.GatewayCore;

@@ -3,7 +3,7 @@ package halyard.web.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FreePorts;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Login;
 import halyard.orders.KeyRole;

@@ -1,4 +1,4 @@
-package halyard.gateway.reports;
+package halyard.gateway.uplink;
 
 import halyard.orders.ClientId;
 import halyard.orders.Side;

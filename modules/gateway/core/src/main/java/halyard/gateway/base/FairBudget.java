@@ -1,4 +1,4 @@
-package halyard.gateway.session;
+package halyard.gateway.base;
 
 import org.agrona.collections.Int2IntCounterMap;
 

@@ -1,4 +1,4 @@
-package halyard.gateway.session;
+package halyard.gateway.base;
 
 import halyard.orders.ActionKind;
 

@@ -1,4 +1,4 @@
-package halyard.gateway.feed;
+package halyard.gateway.trades;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package halyard.gateway;
+package halyard.gateway.base;
 
 /**
  * A gateway's limits.

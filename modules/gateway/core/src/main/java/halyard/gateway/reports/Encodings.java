@@ -1,4 +1,4 @@
-package halyard.gateway.feed;
+package halyard.gateway.reports;
 
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -22,7 +22,7 @@ public final class Encodings {
     /** By length and format. */
     private final @Nullable Int2ObjectHashMap<byte[]> reused;
 
-    Encodings(int updates) {
+    public Encodings(int updates) {
         this(updates, null);
     }
 

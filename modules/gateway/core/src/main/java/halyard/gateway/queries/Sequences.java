@@ -1,4 +1,4 @@
-package halyard.gateway.reports;
+package halyard.gateway.queries;
 
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;

@@ -1,4 +1,4 @@
-package halyard.gateway.session;
+package halyard.gateway.base;
 
 /** Why the core ended a session. */
 public enum EndCause {
