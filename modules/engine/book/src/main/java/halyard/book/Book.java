@@ -31,6 +31,11 @@ final class Book {
         return ladder ^ SELL_BIT;
     }
 
+    /** The bids of the book that has this ladder. */
+    static long bidsBeside(long ladder) {
+        return ladder & ~SELL_BIT;
+    }
+
     /** All ones for the bids, and zero for the offers. */
     static long bidMask(long ladder) {
         return ((ladder & SELL_BIT) >>> LADDER_SHIFT) - 1;

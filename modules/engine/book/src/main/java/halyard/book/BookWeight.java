@@ -16,12 +16,18 @@ public final class BookWeight {
     private static final int FRACTION_BITS = 36;
     private static final long ABOVE_ALL_PRICES = Long.MAX_VALUE;
 
+    // A plain order touches only these, which come first so that they share a cache line.
+    private int orders;
     private long pieces;
     /** At least the sum of one over each piece's quantity, as a binary fraction. */
     private long fineness;
 
     private long bid;
     private long offer = ABOVE_ALL_PRICES;
+    private long lots;
+    /** The orders that are icebergs, cutters, stops or dated. One may count several times. */
+    private long heavyOrders;
+
     private int icebergs;
     /** Orders that cancel their account's own instead of trading with them. That uses none of their quantity. */
     private int cutters;
@@ -36,12 +42,17 @@ public final class BookWeight {
     private long aheadOfSellStop;
     private long aheadOfBuyStop;
 
-    private int orders;
-    private long lots;
-
     // Only for BookWeights, and no part of a sum.
-    int expiring;
-    long firstExpiryMicros;
+    private int expiring;
+    private long firstExpiryMicros;
+
+    /** Whether an order with these terms can make one action cost more than its fills of whole orders. */
+    public static boolean areHeavy(OrderTerms terms) {
+        return terms.hasStop()
+                || terms.peak != OrderTerms.NO_PEAK
+                || terms.expiresMicros != OrderTerms.NEVER
+                || terms.selfTrade == SelfTradeMode.CANCEL_RESTING;
+    }
 
     public void clear() {
         pieces = 0;
@@ -59,6 +70,7 @@ public final class BookWeight {
         aheadOfBuyStop = 0;
         orders = 0;
         lots = 0;
+        heavyOrders = 0;
     }
 
     public void add(BookWeight other) {
@@ -75,6 +87,7 @@ public final class BookWeight {
         addNearestStop(Side.BUY, other.buyStop, other.aheadOfBuyStop);
         orders += other.orders;
         lots += other.lots;
+        heavyOrders += other.heavyOrders;
     }
 
     /** Adds an order that is on its way to the book. */
@@ -85,10 +98,23 @@ public final class BookWeight {
             addNearestStop(side, terms.stopPrice, 0);
         } else {
             countOrder(quantity, Peaks.firstReserve(quantity, terms.peak), terms.peak, cuts, 1);
-            setBest(
-                    side,
-                    side == Side.BUY ? Math.max(bid, furthest(side, limit)) : Math.min(offer, furthest(side, limit)));
+            bid = side == Side.BUY ? Math.max(bid, furthest(side, limit)) : bid;
+            offer = side == Side.SELL ? Math.min(offer, furthest(side, limit)) : offer;
         }
+    }
+
+    /** Stands for orders whose prices are unknown. */
+    public void addAnyPrices() {
+        setBest(Action.MAX_PRICE, 1);
+    }
+
+    /** Whether none of its orders has {@linkplain #areHeavy heavy terms}. */
+    public boolean isPlain() {
+        return heavyOrders == 0;
+    }
+
+    public boolean hasStops() {
+        return stops > 0;
     }
 
     public boolean hasIcebergs() {
@@ -132,12 +158,18 @@ public final class BookWeight {
         return pieces + (long) WORK_OF_A_STOP * stops;
     }
 
-    void countOrder(long open, long reserve, long peak, boolean cuts, int sign) {
+    void countPlainOrder(long shown, int sign) {
         orders += sign;
-        lots += sign * open;
+        lots += sign * shown;
         pieces += sign;
-        fineness += sign * finenessOf(open - reserve);
+        fineness += sign * finenessOf(shown);
+    }
+
+    void countOrder(long open, long reserve, long peak, boolean cuts, int sign) {
+        countPlainOrder(open - reserve, sign);
+        lots += sign * reserve;
         cutters += cuts ? sign : 0;
+        heavyOrders += cuts || peak != OrderTerms.NO_PEAK ? sign : 0;
         if (peak != OrderTerms.NO_PEAK) {
             icebergs += sign;
             pieces += (long) sign * Peaks.countIn(reserve, peak);
@@ -147,20 +179,28 @@ public final class BookWeight {
 
     void countStop(long open, boolean cuts, int sign) {
         stops += sign;
+        heavyOrders += sign;
         cuttingStops += cuts ? sign : 0;
         stopQuantity += sign * open;
     }
 
-    void setBest(Side side, long price) {
-        if (side == Side.BUY) {
-            bid = price;
-        } else {
-            offer = price;
-        }
+    void countExpiry(int sign, long firstMicros) {
+        expiring += sign;
+        heavyOrders += sign;
+        firstExpiryMicros = firstMicros;
     }
 
-    boolean hasStops() {
-        return stops > 0;
+    int expiring() {
+        return expiring;
+    }
+
+    long firstExpiryMicros() {
+        return expiring == 0 ? OrderTerms.NEVER : firstExpiryMicros;
+    }
+
+    void setBest(long bid, long offer) {
+        this.bid = bid;
+        this.offer = offer;
     }
 
     long nearestStop(Side side) {

@@ -51,7 +51,7 @@ final class RestingOrders {
         trails = new Trails(annexes);
         terms = new TermsTable(extras, annexes, markets);
         surveys = new Surveys(terms);
-        weights = new BookWeights(terms, ladders);
+        weights = new BookWeights(terms, ladders, this::existingBook);
         exposures = new Exposures(orders, owners.byFirm(), new CountedFirms(rules), hashSeed, pages);
         index = new OrderIndex(orders, hashSeed, pages);
     }
@@ -257,6 +257,7 @@ final class RestingOrders {
         views.stamp(at);
         Book.countOrders(book, 1);
         owners.add(Order.account(at), session);
+        weights.countOwner(at, 1);
     }
 
     /** Sets the level and quantities of an order that is in no queue, and returns the level's place. */
@@ -270,7 +271,7 @@ final class RestingOrders {
         ladders.addQuantity(ladder, levelAt, open);
         exposures.addOpen(at, open);
         weights.count(at, price, 1);
-        weights.noteFront(existingBook(Order.instrument(at)), ladder, at);
+        weights.noteFront(ladder, at);
         stateHash += digest(at, price);
         return levelAt;
     }
@@ -321,7 +322,7 @@ final class RestingOrders {
         int next = Order.next(at);
         if ((previous | next) == NONE) {
             ladders.remove(ladder, Order.level(at));
-            weights.noteFront(existingBook(Order.instrument(at)), ladder, at);
+            weights.noteFront(ladder, at);
             return;
         }
         if (previous == NONE) {
@@ -339,6 +340,7 @@ final class RestingOrders {
     /** Forgets a withdrawn order. */
     void discard(long book, int order, long at) {
         owners.remove(Order.session(at));
+        weights.countOwner(at, -1);
         views.beforeChange(order); // A replace's trades may have brought a tour of its session to it since.
         sessions.remove(order, at);
         if (Order.hasTerms(at)) {
@@ -383,6 +385,7 @@ final class RestingOrders {
             stopBooks = Arrays.copyOf(stopBooks, books.length);
         }
         books[instrument] = bookRecords.allocate(Book.WORDS);
+        weights.addBook(instrument);
         return books[instrument];
     }
 }

@@ -11,12 +11,17 @@ import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
+import java.util.Arrays;
+import org.agrona.BitUtil;
 import org.agrona.collections.Int2IntCounterMap;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On the primary: bounds the work that is journaled but not yet matched, since a cancel waits for all of it. Each order is charged the
  * most that it could set off in its book. Charges are kept in two rounds, and the older is dropped once the matcher has passed it.
+ *
+ * <p>In a plain book only an order that meets what rests there is charged. Unmatched orders there are left out, since each can be
+ * used up only once, and their number has a bound of its own.
  */
 final class WorkRoom {
     /** In fills, which take a matcher about a microsecond each. Below this, an order of any weight may go. */
@@ -30,7 +35,11 @@ final class WorkRoom {
 
     /** What one round has sent to one book. */
     private static final class Sent {
+        /** Only what was sent while the book was not plain. */
         final BookWeight mayRest = new BookWeight();
+
+        boolean isSummed;
+        boolean hasHeavyTerms;
         long round;
         double quantity;
         long cuts;
@@ -42,17 +51,31 @@ final class WorkRoom {
     }
 
     private static final class Round {
-        final Int2ObjectHashMap<Sent> byInstrument = new Int2ObjectHashMap<>();
+        @Nullable
+        Sent[] byInstrument = {};
+
         final Int2IntCounterMap sharesUsed = new Int2IntCounterMap(0);
         long number;
         long work;
         long workOfUncrosses;
+        boolean hasHeavyTerms;
+
+        boolean hasHeavyTermsFor(int instrument) {
+            return hasHeavyTerms && sentTo(instrument).hasHeavyTerms;
+        }
 
         Sent sentTo(int instrument) {
-            Sent sent = byInstrument.computeIfAbsent(instrument, (int unused) -> new Sent());
+            Sent sent = instrument < byInstrument.length ? byInstrument[instrument] : null;
+            if (sent == null) {
+                sent = add(instrument);
+            }
             if (sent.round != number) {
                 sent.round = number;
-                sent.mayRest.clear();
+                if (sent.isSummed) {
+                    sent.mayRest.clear();
+                }
+                sent.isSummed = false;
+                sent.hasHeavyTerms = false;
                 sent.quantity = 0;
                 sent.cuts = 0;
                 sent.withdrawn = 0;
@@ -62,8 +85,18 @@ final class WorkRoom {
             return sent;
         }
 
+        private Sent add(int instrument) {
+            if (instrument >= byInstrument.length) {
+                byInstrument = Arrays.copyOf(byInstrument, BitUtil.findNextPositivePowerOfTwo(instrument + 1));
+            }
+            var sent = new Sent();
+            byInstrument[instrument] = sent;
+            return sent;
+        }
+
         void clear() {
             number++;
+            hasHeavyTerms = false;
             work = 0;
             workOfUncrosses = 0;
             if (!sharesUsed.isEmpty()) {
@@ -125,28 +158,64 @@ final class WorkRoom {
     }
 
     void count(Action action) {
-        charge(action);
-        if (census.weights().hasStops(action.instrument)) {
-            Sent sent = weigh(action.instrument);
+        BookWeight resting = census.weights().of(action.instrument);
+        if (!isPlain(action, resting)) {
+            countAmongTerms(action, resting);
+        } else if (action.hasPrice()) {
+            long lots = lotsThatMeet(action, resting);
+            if (lots > 0) {
+                Sent sent = sinceMark.sentTo(action.instrument);
+                sent.quantity += (double) lots;
+                charge(action, sent, Math.max(0, resting.workOf(sent.quantity, 0, false) - sent.charged));
+            }
+        }
+    }
+
+    private boolean isPlain(Action action, BookWeight resting) {
+        return resting.isPlain()
+                && !(action.hasTerms() && BookWeight.areHeavy(action.terms()))
+                && !sinceMark.hasHeavyTermsFor(action.instrument)
+                && !beforeMark.hasHeavyTermsFor(action.instrument);
+    }
+
+    private static long lotsThatMeet(Action action, BookWeight book) {
+        if (action.kind == ActionKind.REPLACE) {
+            return book.isMetBy(Side.BUY, action.price) || book.isMetBy(Side.SELL, action.price) ? action.quantity : 0;
+        }
+        long lots = book.isMetBy(action.side, action.price) ? action.quantity : 0;
+        boolean offerMeets = action.isQuote() && book.isMetBy(Side.SELL, action.terms().offerPrice);
+        return offerMeets ? lots + action.terms().offerQuantity : lots;
+    }
+
+    private void countAmongTerms(Action action, BookWeight resting) {
+        Sent sent = weigh(action.instrument);
+        if (!setsOffNothing(action)) {
+            charge(action, sent, chargeFor(action, sent));
+            sent.quantity = quantity;
+            sent.cuts = cuts;
+            sent.reachesStops = reachesStops;
+            sent.isSummed = true;
+            addWhatMayRest(action, sent.mayRest);
+        }
+        if (BookWeight.areHeavy(action.terms())) {
+            sent.hasHeavyTerms = true;
+            sinceMark.hasHeavyTerms = true;
+        }
+        if (action.terms().hasStop() && !book.hasStops()) {
+            sent.mayRest.addAnyPrices(); // A trade with an order that was left out could trigger it.
+        }
+        if (resting.hasStops()) {
+            weigh(action.instrument);
             sent.withdrawn += ordersWithdrawnBy(action);
         }
     }
 
-    private void charge(Action action) {
-        if (setsOffNothing(action)) {
-            return;
-        }
-        Sent sent = weigh(action.instrument);
-        long charge = chargeFor(action, sent);
+    private void charge(Action action, Sent sent, long charge) {
         if (charge > 0 && !isWithinBudget()) {
             sinceMark.sharesUsed.addAndGet(SessionKey.firm(action.session), (int) Math.min(charge, LARGEST_SHARE));
         }
         sinceMark.work += charge;
         sent.charged += charge;
-        sent.quantity = quantity;
-        sent.cuts = cuts;
-        sent.reachesStops = reachesStops;
-        addWhatMayRest(action, sent.mayRest);
     }
 
     /** It doesn't depend on the firms' work, so that they can't put off an operator's command. */
@@ -177,7 +246,7 @@ final class WorkRoom {
     private Sent weigh(int instrument) {
         Sent sent = sinceMark.sentTo(instrument);
         book.clear();
-        census.weights().addTo(book, instrument);
+        book.add(census.weights().of(instrument));
         sentBeforeMark = beforeMark.sentTo(instrument);
         book.add(sentBeforeMark.mayRest);
         book.add(sent.mayRest);

@@ -102,6 +102,21 @@ class WorkRoomTest {
         assertThat(isWithinBudget()).isFalse();
     }
 
+    @Test
+    void aStopPaysForATradeWithAnUnmatchedPlainOrder() {
+        rest(2, WorkRoom.BUDGET);
+        room.count(order(2, Side.SELL, 1, 90));
+        Action stop = order(2, Side.BUY, 100L * WorkRoom.BUDGET, 100);
+        terms.stopPrice = 90;
+        stop.setTerms(terms);
+        terms.clear();
+        room.count(stop);
+        assertThat(isWithinBudget()).isTrue();
+
+        room.count(order(2, Side.BUY, 1, 90));
+        assertThat(isWithinBudget()).isFalse();
+    }
+
     /** Whether an order that is over its firm's share may go. */
     private boolean isWithinBudget() {
         terms.peak = 1;
