@@ -5,7 +5,8 @@ from collections import defaultdict
 from .evidence import Evidence, Promise, Sequenced, Violations
 from .record import Contest
 from .wire import (
-    Ack, BarrierPassed, CancelOnDisconnect, Close, Closing, Heartbeat, Kind, LaterGeneration, Origin, is_venues, key_of,
+    Ack, BarrierPassed, CancelOnDisconnect, Close, Closing, Heartbeat, Kind, LaterGeneration, Origin, Sender,
+    is_venues, key_of,
 )
 
 
@@ -39,7 +40,7 @@ def barriers_end_doubt(evidence: Evidence) -> Violations:
 
 
 def acks_name_their_attempt(evidence: Evidence) -> Violations:
-    """A cancel may be a sharer's too, if its program had lost the session."""
+    """The audit's logons name no program, so each connection is one."""
     for entry, origin in evidence.each(Origin):
         action = evidence.sequenced[origin.key]
         if is_venues(action.ack) or not (causes := evidence.causes(action)):
@@ -48,8 +49,12 @@ def acks_name_their_attempt(evidence: Evidence) -> Violations:
         if not action.tagged and all(sender.interface == "binary" for sender in senders):
             yield Promise.OWNED, f"{entry} has the tag of none of its attempts"
         session = evidence.connections[entry.connection].session
-        may_be_shared = {sender.is_sharer or sender.session != session for sender in senders}
-        if origin.shared not in may_be_shared and not (origin.shared and action.ack.kind == Kind.CANCEL):
+        is_possible = {
+            Sender.HOLDER: any(not sender.is_sharer and sender.session == session for sender in senders),
+            Sender.OTHER: any(cause.sent.connection != entry.connection for cause in causes),
+            Sender.OWN: any(cause.sent.connection == entry.connection for cause in causes),
+        }
+        if not is_possible[Sender(origin.sender)]:
             yield Promise.OWNED, f"{entry} is wrong about its sender, which was {causes[0].sent}"
 
 

@@ -188,7 +188,8 @@ class WebSocket(Dialect):
                 if told["type"] in _READERS:
                     yield (message := _READERS[told["type"]](told))
                     if isinstance(message, wire.Ack):
-                        yield wire.Origin(wire.key_of(message), told["attempt_tag"], told.get("shared", False))
+                        sender = wire.Sender[told.get("origin", "holder").upper()]
+                        yield wire.Origin(wire.key_of(message), told["attempt_tag"], sender)
                         if message.kind == Kind.NEW and not message.repeat:
                             self._naming.on_own_order(wire.key_of(message))
             elif head == _FINAL | _PING:

@@ -156,12 +156,18 @@ class Ack(NamedTuple):
     ref_id: str
 
 
+class Sender(IntEnum):
+    HOLDER = 0
+    OTHER = 1
+    OWN = 2
+
+
 class Origin(NamedTuple):
     """The fields of an ack that only some interfaces have."""
 
     key: Key
     attempt_tag: int
-    shared: bool
+    sender: int
 
 
 class Fill(NamedTuple):
@@ -377,7 +383,7 @@ def _read_part(part: str, body: bytes, at: int) -> tuple[str | Rows, int]:
 
 
 def origin_of(ack: Ack, body: bytes) -> Origin:
-    return Origin(key_of(ack), *struct.unpack_from("<i?", body, 8 + 86))
+    return Origin(key_of(ack), *struct.unpack_from("<iB", body, 8 + 86))
 
 
 def decode(body: bytes) -> object | None:

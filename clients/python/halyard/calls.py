@@ -24,7 +24,7 @@ def pauses() -> Iterator[float]:
 class State(Enum):
     WAITING = auto()  # for its turn to be sent, or for the end of its doubt
     SENT = auto()
-    ACKED = auto()  # with its own tag, and a barrier has yet to show whether an earlier program had the same
+    ACKED = auto()  # with its own tag, and a barrier has yet to show whether another program had the same
     ENDED = auto()
 
 
@@ -46,7 +46,7 @@ class Call:
         self.state, self.doubt = State.WAITING, Doubt.NONE
         # Its latest attempt's, on this connection.
         self.number: str | None = None
-        self.was_sent = self.is_sharers = False
+        self.was_sent = self.is_sharers = self.had_generation = False
         self.reject_cause, self.retry_after_s = "unreachable", 0.0
         self.pauses = pauses()
         self.due_at = self.last_retry_at = self.unanswered_at = time.monotonic()
@@ -57,8 +57,8 @@ class Call:
         self.names_order_by: Use | None = None
         self.heard_up_to = 0
         self.ack: Ack | None = None
-        # Its gateway has said that its only attempt was not the one that was sequenced.
-        self.is_said_used = False
+        # Its gateway has said that its latest attempt is the one that was sequenced.
+        self.is_said_own = False
         # A mass cancel's: an order that it covers has been sent behind it.
         self.is_overtaken = False
         self.outcome: Ack | Json | HalyardError | None = None

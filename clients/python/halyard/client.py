@@ -11,7 +11,7 @@ from typing import Literal
 
 from .amounts import Amount, Quote, text, texts
 from .errors import HalyardError, Invalid, Unanswered
-from .ids import new_id
+from .ids import new_id, wide_tag
 from .listeners import checked
 from .messages import (
     Ack,
@@ -73,6 +73,7 @@ class Client:
         if not session and any(each is not None for each in (on_report, on_restatement, on_save)):
             raise ValueError("session 0 has no reports, so its listeners would hear nothing; give a session")
         logon = {"type": "logon", "key": key, "session": session, "cancel_on_disconnect_ms": cancel_on_disconnect_ms}
+        logon["program_name"] = wide_tag()
         logon |= {name: True for name, on in (("shares_session", share_session), ("starts_late", starts_late)) if on}
         endpoints = [Endpoint.parse(url) for url in gateways]
         tls = ssl.create_default_context(cadata=Path(ca_file).read_text("utf-8-sig") if ca_file else None)

@@ -9,7 +9,7 @@ TAGS = (1 << 29) - 1
 
 
 def wide_tag() -> str:
-    """For a mass cancel or a risk change. By this the venue knows the call's own resend."""
+    """The venue knows a program's actions by one, and a mass cancel's or risk change's resend."""
     return str(1 + secrets.randbelow((1 << 62) - 1))
 
 

@@ -106,7 +106,7 @@ class Ack:
     self_trade: SelfTrade | None = None
     auction_only: bool | None = None
     quote: bool | None = None
-    shared: bool | None = None
+    origin: str | None = None
 
 
 @dataclass(frozen=True)

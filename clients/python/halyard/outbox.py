@@ -23,7 +23,7 @@ from .chains import ActionName, Chains
 from .errors import HalyardError, Invalid, Refused, Rejected, Unanswered
 from .ids import TAGS
 from .lateness import Lateness, last_leg_s
-from .messages import Ack, Json, era_of
+from .messages import Ack, Json
 
 # A cancel waits for a move to the next gateway. When that takes longer, its caller should know.
 _LONGEST_MOVE_S = 1.0
@@ -61,7 +61,6 @@ class Outbox:
         self._barriers = Barriers(line.send, self.on_news)
         self._chains = Chains()
         self._counts = itertools.count(1)
-        # Sharers that run the same program must not have the same tags.
         self._first_tag = secrets.randbelow(TAGS)
         # By count, and so in order.
         self._open: dict[int, Call] = {}
@@ -106,10 +105,10 @@ class Outbox:
             call.ack, call.state = ack, State.ACKED
             self._judge_ack(call, ack)
 
-    def on_repeat(self, ack: Json) -> None:
-        """Comes before on_ack. A gateway sends only a cancel twice, so of any other attempt it knows."""
-        if (call := self._by_number.get(ack.get("request", ""))) and not ack.get("original"):
-            call.is_said_used = call.doubt is Doubt.NONE and not call.is_cancel
+    def before_ack(self, ack: Json) -> None:
+        """A gateway knows which of the attempts that it is answering was sequenced."""
+        if call := self._by_number.get(ack.get("request", "")):
+            call.is_said_own |= not ack["repeat"] or ack.get("original", False)
 
     def on_answer(self, answer: Json) -> None:
         """For all but acks."""
@@ -181,10 +180,8 @@ class Outbox:
             return self._on_reject(call, "unreachable")
         if cause := self._line.obstacle(call.shards if call.kind != "mass_cancel" else (), call.is_cancel):
             return self._on_reject(call, cause)
-        if not self._line.has_generation():
-            call.is_sharers = True
-        elif call.name and len(call.shards) == 1 and self._barriers.program_position(call.shards[0]) is None:
-            self._barriers.ask(call.shards[0])
+        call.is_sharers |= not self._line.has_generation()
+        call.had_generation |= self._line.has_generation()
         try:
             call.number = self._line.send(call.request, call.deadline_ns)
         except (TypeError, ValueError) as problem:
@@ -229,18 +226,19 @@ class Outbox:
         self.on_news()
 
     def _judge_ack(self, call: Call, ack: Ack) -> None:
-        """The tag is this call's alone, but for earlier programs, other sessions and the last time round."""
+        """The tag is this call's alone, but for other programs and the last time round."""
         is_own = call.was_sent and ack.attempt_tag == call.request["attempt_tag"] and ack.position > call.heard_up_to
-        if call.is_sharers:
-            is_own = is_own and not call.is_said_used
+        if call.is_said_own or ack.origin == "own":
+            is_own |= call.is_said_own
+        elif not call.had_generation:
+            is_own = False
         elif is_own:
-            program_position = self._barriers.program_position(ack.shard, era_of(ack.epoch))
-            if not ack.shared and program_position is None:
+            if (program_position := self._barriers.program_position(ack.shard)) is None:
                 if self._line.has_generation():
                     self._barriers.ask(ack.shard)
                 self._stalled.add(call)
                 return
-            is_own = not ack.shared and ack.position > (program_position or 0)
+            is_own = ack.origin is None and ack.position > program_position
         self._end(call, ack if ack.repeat != is_own else replace(ack, repeat=not is_own))
 
     def _review_at(self, when: float) -> None:

@@ -309,8 +309,8 @@ class Session:
         feed = self._feed if self._feed_started else None
         match message["type"]:
             case "ack" | "fill" | "restated" | "bust":
-                if message["type"] == "ack" and message["repeat"]:
-                    self.outbox.on_repeat(message)
+                if message["type"] == "ack":
+                    self.outbox.before_ack(message)
                 self._exposure.on_report(message)
                 self._take_report(message)
             case "heartbeat":

@@ -25,6 +25,7 @@ class Entry:
     request: Json
     rank: int
     shared: bool = False
+    sender: str | None = None
     is_other_sessions: bool = False
 
 
@@ -84,6 +85,7 @@ class Connection:
         self.is_open = True
         self._venue = venue
         self._generation = 0
+        self._program_name = ""
         self._inbox: asyncio.Queue[Json | None] = asyncio.Queue()
         self._to_gateway, self._to_client = Wire(venue.delay_s), Wire(venue.delay_s)
         self._to_shards: dict[int, Wire] = defaultdict(lambda: Wire(venue.delay_s))
@@ -142,7 +144,7 @@ class Connection:
 
     def _log_on(self, logon: Json) -> None:
         venue = self._venue
-        self._generation = int(logon.get("generation", 0))
+        self._generation, self._program_name = int(logon.get("generation", 0)), logon["program_name"]
         if logon.get("wants_generation"):
             venue.rank += 1
             offer = {"type": "generation_offer", "generation": str(venue.rank * _RANK)}
@@ -196,7 +198,8 @@ class Connection:
         self._hold(shard, generation)
         is_sharers = generation // _RANK < venue.holders[shard] // _RANK or not generation
         used_at = venue.position_of(shard, request)
-        position = used_at or venue.append(shard, Entry(request, generation // _RANK, is_sharers))
+        sender = self._program_name if not generation or venue.happens(0.3) else None
+        position = used_at or venue.append(shard, Entry(request, generation // _RANK, is_sharers, sender))
         if request["type"] == "mass_cancel":
             self._answer(request, "mass_cancelled", cancelled=0)
         elif request["type"] == "mass_quote":
@@ -214,4 +217,5 @@ class Connection:
         entry = self._venue.journals[shard][position - 1]
         ack = {field: entry.request[field] for field in ("account", "instrument", "client_id", "attempt_tag")}
         place = {"shard": shard, "era": 0, "epoch": 1, "position": position, "report_number": position}
-        return ack | place | {"type": "ack", "fill_count": 0, "repeat": False, "shared": entry.shared or None}
+        origin = "own" if entry.sender == self._program_name else "other" if entry.sender or entry.shared else None
+        return ack | place | {"type": "ack", "fill_count": 0, "repeat": False, "origin": origin}

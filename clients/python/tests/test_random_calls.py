@@ -1,7 +1,6 @@
 """Programs make random calls through moves, restarts and overload, and the journal is held against what they heard."""
 
 import asyncio
-import contextlib
 import random
 import unittest
 from collections import Counter
@@ -110,31 +109,13 @@ class Run:
             if isinstance(made.end, Rejected) and serial in sequenced:
                 yield "a rejected call was sequenced"
             if isinstance(made.end, Ack) and made.end.repeat == (serial in sequenced):
-                if made.end.repeat or not self._cannot_be_told(made):
-                    yield "a wrong repeat"
+                yield "a wrong repeat"
 
     def _must_precede(self, serial: int, later_serial: int) -> bool:
         made, later = self.made[serial], self.made[later_serial]
         if made.kind == "mass_cancel":
             return later.kind in ("new", "mass_quote") and (later.account, later.symbol) == (made.account, made.symbol)
         return "cancel" not in (made.kind, later.kind)
-
-    def _cannot_be_told(self, made: Made) -> bool:
-        """Only the tags' random start, which this run has taken away, tells these from another program's."""
-        return made.kind == "cancel" and made.client_id in self.sent_as_sharers
-
-    @contextlib.contextmanager
-    def watching(self) -> Iterator[None]:
-        self.sent_as_sharers: set[str] = set()
-        judge_ack = Outbox._judge_ack
-
-        def on_judge(outbox: Outbox, call: Call, ack: Ack) -> None:
-            if call.is_sharers:
-                self.sent_as_sharers.add(call.client_id)
-            judge_ack(outbox, call, ack)
-
-        with mock.patch.object(Outbox, "_judge_ack", on_judge):
-            yield
 
 
 def current() -> "asyncio.Task[Any]":
@@ -146,7 +127,7 @@ def current() -> "asyncio.Task[Any]":
 def play(seed: int, barriers_only_read: bool = False) -> Run:
     run = Run(seed, barriers_only_read)
     random.seed(seed)
-    with mock.patch("secrets.randbelow", return_value=0), mock.patch("ssl.create_default_context"), run.watching():
+    with mock.patch("halyard.outbox.secrets", randbelow=lambda _: 0), mock.patch("ssl.create_default_context"):
         run_in_virtual_time(run.play())
     return run
 
@@ -218,5 +199,5 @@ class RandomCallsTest(unittest.TestCase):
             self.assert_found("a wrong repeat")
 
     def test_it_notices_another_sessions_ack_taken_for_its_own(self) -> None:
-        with mock.patch("halyard.streams.decode", lambda kind, message: decode(kind, message | {"shared": None})):
+        with mock.patch("halyard.streams.decode", lambda kind, message: decode(kind, message | {"origin": None})):
             self.assert_found("a wrong repeat")

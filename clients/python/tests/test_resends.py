@@ -118,8 +118,8 @@ class ResendTest(CallingTest):
         await self.move_without_passing_barriers()
 
         self.assertEqual(self.gateway.ids(), ["c"])
-        self.gateway.ack("a")
-        self.gateway.ack("c")
+        self.gateway.ack("a", origin="own")
+        self.gateway.ack("c", request=self.gateway.requests[0]["request"])
         await self.assert_end_as(ends, Ack, Ack)
 
     async def test_an_order_for_a_new_symbol_keeps_its_place_and_may_be_on_any_shard(self) -> None:
@@ -212,7 +212,7 @@ class RepeatTest(CallingTest):
         acks = [
             await self.acked(self.new("own copy"), repeat=True),
             await self.acked(self.new("another tag"), attempt_tag=0),
-            await self.acked(self.new("another session"), shared=True, repeat=True),
+            await self.acked(self.new("another session"), origin="other", repeat=True),
         ]
 
         self.assertEqual([ack.repeat for ack in acks], [False, True, True])
@@ -236,14 +236,22 @@ class RepeatTest(CallingTest):
 
         self.assertIsInstance(await self.acked(self.new("perhaps an earlier program's")), Unanswered)
 
-    async def test_a_sharers_only_attempt_is_a_repeat_if_its_gateway_says_so(self) -> None:
+    async def test_a_sharer_goes_by_its_name_whatever_the_tag(self) -> None:
         await self.connect(share_session=True)
-        ends = await self.send(self.new("used"), self.new("own copy"))
-        used, own = (request["request"] for request in self.gateway.requests)
-        self.gateway.ack("used", repeat=True, request=used)
-        self.gateway.ack("own copy", repeat=True, request=own, original=True)
+        ends = await self.send(self.new("the holder's"), self.new("another sharer's"), self.new("own"))
+        self.gateway.ack("the holder's")
+        self.gateway.ack("another sharer's", origin="other")
+        self.gateway.ack("own", origin="own")
 
-        self.assertEqual([ack.repeat for ack in await ends], [True, False])
+        self.assertEqual([ack.repeat for ack in await ends], [True, True, False])
+
+    async def test_what_the_gateway_says_an_attempt_made_needs_no_barrier(self) -> None:
+        ends = await self.send(self.new("report"), self.new("copy"))
+        report, copy = (request["request"] for request in self.gateway.requests)
+        self.gateway.ack("report", request=report)
+        self.gateway.ack("copy", repeat=True, request=copy, original=True)
+
+        self.assertEqual(([ack.repeat for ack in await ends], self.gateway.barriers), ([False, False], []))
 
     async def test_a_risk_change_has_a_wide_tag(self) -> None:
         self.enterContext(mock.patch("secrets.randbelow", lambda limit: limit - 1))
@@ -253,12 +261,17 @@ class RepeatTest(CallingTest):
 
         self.assertEqual(self.gateway.requests[0]["attempt_tag"], str(2**62 - 1))
 
-    async def test_it_asks_again_in_a_new_era(self) -> None:
-        self.gateway.on_barrier = lambda barrier: self.gateway.pass_barrier(barrier, 50 * self.gateway.era)
-        await self.acked(self.new("a"))
-        self.gateway.era = 1
+    async def test_after_a_move_an_ack_may_be_a_successors_until_a_barrier_passes(self) -> None:
+        await self.connect(patience_s=1)
+        await self.acked(self.new("before"))
+        ends = await self.send(self.new("in doubt"))
+        self.gateway.on_barrier = lambda barrier: None
+        self.gateway.barriers.clear()
+        self.gateway.drop()
+        await until(lambda: self.gateway.barriers)
+        self.gateway.ack("in doubt")
 
-        self.assertTrue((await self.acked(self.new("b"), epoch=1_000_001)).repeat)
+        self.assertIsInstance((await ends)[0], Unanswered)
 
     async def test_its_own_tag_from_the_last_time_round_is_a_repeat(self) -> None:
         self.enterContext(mock.patch("halyard.outbox.TAGS", 2))

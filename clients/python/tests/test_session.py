@@ -71,7 +71,7 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_until_the_offer_it_only_cancels_and_each_logon_asks_again(self) -> None:
         self.north.offers = False
-        self.north.on_request = lambda request: self.north.ack(request["client_id"], shared=True)
+        self.north.on_request = lambda request: self.north.ack(request["client_id"], origin="own")
         client = await self.connect([self.north.url])
         with self.assertRaises(Rejected):
             await client.new(1, "X", "buy", 1, 1)

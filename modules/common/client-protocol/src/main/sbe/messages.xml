@@ -23,6 +23,11 @@
       <validValue name="NO">0</validValue>
       <validValue name="YES">1</validValue>
     </enum>
+    <enum name="OriginCode" encodingType="uint8">
+      <validValue name="HOLDER">0</validValue>
+      <validValue name="OTHER">1</validValue>
+      <validValue name="OWN">2</validValue>
+    </enum>
     <enum name="KindCode" encodingType="uint8">
       <validValue name="NEW">0</validValue>
       <validValue name="CANCEL">1</validValue>
@@ -182,6 +187,7 @@
     <field name="ageMicros" id="160" type="int64" sinceVersion="4" description="Ignored."/>
     <field name="sharesSession" id="161" type="Bool" sinceVersion="5" description="This connection acts beside the session's others, with no order between them."/>
     <field name="startsLate" id="162" type="Bool" sinceVersion="5" description="A shard that is away and has no cursor starts when it is back."/>
+    <field name="programName" id="163" type="int64" sinceVersion="5" description="Drawn at random, above 0, and given in each of the program's logons. Otherwise the gateway draws one for this connection."/>
     <group name="cursors" id="2" description="Where to resume the reports. A shard that is left out starts from now.">
       <field name="shard" id="3" type="uint16"/>
       <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
@@ -387,7 +393,7 @@
     <field name="request" id="18" type="int64" sinceVersion="4" description="Of the Submit that this answers, or the lowest int64."/>
     <field name="shard" id="19" type="uint16" sinceVersion="4"/>
     <field name="attemptTag" id="20" type="int32" sinceVersion="4" description="Of the attempt that was sequenced, or 0."/>
-    <field name="shared" id="21" type="Bool" sinceVersion="5" description="That attempt was not from the program that held this session then."/>
+    <field name="origin" id="21" type="OriginCode" sinceVersion="5" description="Whose that attempt was."/>
     <data name="clientId" id="15" type="Id"/>
     <data name="refId" id="16" type="Id"/>
   </sbe:message>

@@ -260,6 +260,7 @@
     <field name="position" id="2" type="int64"/>
     <field name="epoch" id="3" type="int32"/>
     <field name="timeMicros" id="4" type="int64"/>
+    <field name="holder" id="6" type="int64" description="The generation that now holds the attempt's session, or 0."/>
     <data name="events" id="5" type="Bytes" description="For EventReader.wrapEvents"/>
   </sbe:message>
   <sbe:message name="HistoryPage" id="25" description="Whole blocks, up to 256 KiB. Empty if the replica has matched nothing from there on.">

@@ -3,8 +3,10 @@ package halyard.client;
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.orders.ActionKind;
+import halyard.orders.ByteReader;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.Origin;
 import halyard.orders.Outcome;
 import halyard.orders.StepKind;
 import java.util.ArrayList;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An action's final ack. Reused: valid only during the callback. */
 public final class Ack {
+    private static final Origin[] ORIGINS = Origin.values();
+
     public long position;
     /** Its number in the session's stream from this shard, or 0 if it came outside the stream. */
     public long reportNumber;
@@ -52,8 +56,7 @@ public final class Ack {
     /** Of the attempt that was sequenced, if it had one. */
     int attemptTag;
 
-    /** That attempt was another session's, a sharer's or a displaced program's. */
-    boolean isShared;
+    Origin origin = Origin.HOLDER;
 
     private final List<FillReport> fills = new ArrayList<>();
     private int fillsHeld;
@@ -87,7 +90,7 @@ public final class Ack {
         repeat = in.repeatRaw() != 0;
         request = in.request();
         attemptTag = in.attemptTag();
-        isShared = in.sharedRaw() != 0;
+        origin = ByteReader.constant(ORIGINS, in.originRaw());
         Wire.readId(in.buffer(), Wire.readId(in.buffer(), in.limit(), clientId), refId);
         cancelCause = clientId.isEmpty() ? CancelCause.of(in.cancelCauseRaw()) : CancelCause.NONE;
         readKind(in.kindRaw());
@@ -115,7 +118,7 @@ public final class Ack {
         copy.fillCount = fillCount;
         copy.repeat = repeat;
         copy.attemptTag = attemptTag;
-        copy.isShared = isShared;
+        copy.origin = origin;
         fills.subList(0, fillsHeld).forEach(copy::add);
         copy.offer = step == StepKind.BID ? offer().copy() : null;
         return copy;

@@ -89,7 +89,7 @@ final class Answers {
 
     private void onBarrierPassed(DirectBuffer frame) {
         var in = new BarrierPassedDecoder().wrapAndApplyHeader(frame, 0, header);
-        submissions.onBarrierPassed(in.request(), in.shard(), in.programPosition(), in.era());
+        submissions.onBarrierPassed(in.request(), in.shard(), in.programPosition());
     }
 
     private void onReject(DirectBuffer frame) {

@@ -8,6 +8,7 @@ import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.orders.AccountRisk;
 import halyard.orders.Action;
+import halyard.orders.AttemptTags;
 import halyard.orders.ClientId;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
@@ -415,6 +416,12 @@ public final class ClientCore implements Duty {
     private final class Session implements Connection.Owner {
         private final Answers answers =
                 new Answers(reports, submissions, queries, feed, listing, site -> finder.suggest(site));
+        private final long programName = AttemptTags.wide(loop.random());
+
+        @Override
+        public long programName() {
+            return programName;
+        }
 
         @Override
         public long lastGeneration() {

@@ -44,6 +44,10 @@ final class Connection implements LinkHandler {
             return Generation.NONE;
         }
 
+        default long programName() {
+            return 0;
+        }
+
         default boolean sharesSession() {
             return false;
         }

@@ -134,6 +134,11 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     @Override
+    public long programName() {
+        return session.programName();
+    }
+
+    @Override
     public boolean sharesSession() {
         return session.sharesSession();
     }

@@ -1,12 +1,11 @@
 package halyard.client;
 
 import halyard.orders.Action;
-import halyard.orders.ActionKind;
-import halyard.orders.Era;
+import halyard.orders.Origin;
 
 /**
- * Says whether an ack on one shard came of a call's own attempt, or of another use of its ID. A tag counts a program's
- * actions, so it tells them apart. Positions tell them from an earlier program's, and from those of the count's last lap.
+ * Says whether an ack on one shard came of a call's own attempt, when its gateway can't. A tag counts a program's actions, so it
+ * tells them apart. The program's name, or else the journal's word on who held the session, tells them from another program's.
  */
 final class OwnAcks {
     enum Verdict {
@@ -18,19 +17,13 @@ final class OwnAcks {
 
     private static final long UNKNOWN = Long.MAX_VALUE;
 
-    /** The program had the shard at every position from this one on. */
-    private long ownFrom = UNKNOWN;
-    /** And at none before. */
-    private boolean isExact;
+    /** The program has held the shard from here on, as a barrier on this connection has said. A successor would end that first. */
+    private long programPosition = UNKNOWN;
 
-    private int era;
     private int heardEpoch;
     private long heardPosition;
 
-    boolean knowsWhereItBegan() {
-        return isExact;
-    }
-
+    /** An ack that was heard before the call is of the count's last lap, if it has the same tag. */
     void onFirstAttempt(Submission call) {
         call.afterEpoch = heardEpoch;
         call.afterPosition = heardPosition;
@@ -40,21 +33,16 @@ final class OwnAcks {
         if (ack.epoch > heardEpoch || (ack.epoch == heardEpoch && ack.position > heardPosition)) {
             heardEpoch = ack.epoch;
             heardPosition = ack.position;
-            enter(Era.of(ack.epoch));
         }
     }
 
-    void onBarrierPassed(long programPosition, int barrierEra) {
-        enter(barrierEra);
-        if (!isExact && barrierEra == era) {
-            ownFrom = programPosition + 1;
-            isExact = true;
-        }
+    void onBarrierPassed(long programPosition) {
+        this.programPosition = programPosition;
     }
 
-    /** For the gateway's repeat of this request. It sends only a cancel twice, so of any other attempt it knows, whatever the tag. */
-    static boolean isSurelyRepeated(Submission call, long request) {
-        return call.lackedGeneration && call.request == request && !call.inDoubt && CallOrder.takesPart(call);
+    /** A successor may take the shard before the next connection is there to see it. */
+    void onDisconnected() {
+        programPosition = UNKNOWN;
     }
 
     /** {@code isSaidUsed} is the gateway's view, which takes an attempt of an earlier connection for another's. */
@@ -66,32 +54,15 @@ final class OwnAcks {
                 || (ack.position <= call.afterPosition && ack.epoch <= call.afterEpoch)) {
             return Verdict.REPEAT;
         }
-        if (call.lackedGeneration) {
+        if (ack.origin == Origin.OWN) {
             return Verdict.OWN;
         }
-        if (ack.isShared) {
-            // So is this program's own cancel, once it has lost the session.
-            return ack.kind == ActionKind.CANCEL && !isSaidUsed ? Verdict.OWN : Verdict.REPEAT;
-        }
-        if (ack.position >= ownFrom) {
-            return Verdict.OWN;
-        }
-        if (isExact) {
+        if (!call.hadGeneration) {
             return Verdict.REPEAT;
         }
-        if (isSaidUsed || call.inDoubt || call.reused) {
+        if (programPosition == UNKNOWN) {
             return Verdict.UNDECIDED;
         }
-        ownFrom = ack.position;
-        return Verdict.OWN;
-    }
-
-    /** A new era gives positions out again. */
-    private void enter(int latestEra) {
-        if (latestEra > era) {
-            era = latestEra;
-            ownFrom = UNKNOWN;
-            isExact = false;
-        }
+        return ack.origin == Origin.HOLDER && ack.position > programPosition ? Verdict.OWN : Verdict.REPEAT;
     }
 }

@@ -40,6 +40,7 @@ final class RequestFrames {
                 .wantsGeneration(Wire.bool(owner.wantsGeneration()))
                 .ageMicros(0)
                 .defersStart(Wire.bool(owner.defersStart()))
+                .programName(owner.programName())
                 .sharesSession(Wire.bool(owner.sharesSession()))
                 .startsLate(Wire.bool(owner.startsLate()));
         var cursorsOut = out.cursorsCount(cursors.size());

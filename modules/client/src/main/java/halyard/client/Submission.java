@@ -51,8 +51,8 @@ final class Submission {
     long afterPosition;
 
     boolean wasSent;
-    /** An attempt of it counted as a sharer's. */
-    boolean lackedGeneration;
+    /** Unless an attempt of it has had one, its action bears the program's name. */
+    boolean hadGeneration;
     /** An attempt of this submission may have been sequenced. No later reject changes that, but a barrier does. */
     boolean inDoubt;
     /** Some other submission may have used the ID. */

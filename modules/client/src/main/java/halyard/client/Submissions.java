@@ -134,7 +134,7 @@ final class Submissions {
         };
         submission.attempts = 0;
         submission.wasSent = false;
-        submission.lackedGeneration = false;
+        submission.hadGeneration = false;
         submission.inDoubt = false;
         submission.reused |= reused;
         submission.lastReject = Failure.NO_GATEWAY;
@@ -165,7 +165,10 @@ final class Submissions {
         connection = null;
         long nowNs = loop.nanoTime();
         strandedNs = nowNs + LONGEST_MOVE_NS;
-        Arrays.stream(lanes).forEach(lane -> lane.barrier.reset());
+        for (Lane lane : lanes) {
+            lane.barrier.reset();
+            lane.ownAcks.onDisconnected();
+        }
         for (Submission open : table.all()) {
             boolean wasInFlight = open.state == State.IN_FLIGHT;
             if (wasInFlight && !dropIfOverdue(open)) {
@@ -197,8 +200,8 @@ final class Submissions {
                     && answered.state == State.IN_FLIGHT
                     && (ack.reportNumber == 0 || ack.attemptTag != answered.action.attemptTag);
             if (!awaitsItsOwn && answered.state != State.HELD && !dropIfOverdue(answered)) {
-                OwnAcks.Verdict verdict = isGatewaysRepeat && OwnAcks.isSurelyRepeated(answered, ack.request)
-                        ? OwnAcks.Verdict.REPEAT
+                OwnAcks.Verdict verdict = !isGatewaysRepeat && ack.request == answered.request && answered.wasSent
+                        ? OwnAcks.Verdict.OWN
                         : ownAcks.judge(answered, ack, isSaidUsed);
                 if (verdict == OwnAcks.Verdict.UNDECIDED) {
                     hold(answered, ack);
@@ -212,13 +215,13 @@ final class Submissions {
     }
 
     /** Each action that an earlier connection left on the shard has now had its ack, or can never be sequenced. */
-    void onBarrierPassed(long request, int shard, long programPosition, int era) {
+    void onBarrierPassed(long request, int shard, long programPosition) {
         Lane lane = Wire.ofShard(lanes, shard);
         if (!lane.barrier.hasRequest(request)) {
             return;
         }
         lane.barrier.reset();
-        lane.ownAcks.onBarrierPassed(programPosition, era);
+        lane.ownAcks.onBarrierPassed(programPosition);
         for (Submission open : lane.needsBarrier() ? table.all() : List.<Submission>of()) {
             if (open.lane.equals(lane) && open.state == State.HELD) {
                 release(open);
@@ -355,9 +358,6 @@ final class Submissions {
         }
         overtaking.beforeSending(submission);
         Lane lane = submission.lane;
-        if (resubmission && to.hasGeneration() && !lane.ownAcks.knowsWhereItBegan()) {
-            lane.barrier.ask(to, nowNs); // Or its ack might wait a round trip for that.
-        }
         if (!submission.wasSent) {
             lane.ownAcks.onFirstAttempt(submission);
         }
@@ -365,7 +365,7 @@ final class Submissions {
         submission.become(State.IN_FLIGHT);
         submission.sentNs = nowNs;
         submission.wasSent = true;
-        submission.lackedGeneration |= !to.hasGeneration();
+        submission.hadGeneration |= to.hasGeneration();
         observer.onAttempt(submission.tag, action, ++submission.attempts, resubmission);
         return true;
     }
@@ -507,7 +507,7 @@ final class Submissions {
         submission.become(State.HELD);
     }
 
-    /** If no barrier has passed in time, the ack may be an earlier program's, so the call stays in doubt. */
+    /** If no barrier has passed in time, the ack may be another program's, so the call stays in doubt. */
     private void release(Submission held) {
         Ack ack = Objects.requireNonNull(held.heldAck);
         held.heldAck = null;

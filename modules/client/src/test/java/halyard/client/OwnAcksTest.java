@@ -4,7 +4,7 @@ import static halyard.client.Scene.action;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.ScriptedGateway.Attempt;
-import halyard.fakeruntime.KnownBug;
+import halyard.clientprotocol.sbe.OriginCode;
 import halyard.orders.ActionKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,7 +30,7 @@ class OwnAcksTest {
         north.ack(first.get(1), 0, false);
         scene.run(1);
 
-        assertThat(scene.answers).containsExactly("1 own acked", "2 used repeat");
+        assertThat(scene.answers).containsExactlyInAnyOrder("1 own acked", "2 used repeat");
     }
 
     @Test
@@ -46,7 +46,7 @@ class OwnAcksTest {
     @Test
     void soIsASharersOrAnotherSessions() {
         north.positions[0] = 5;
-        north.sequencedIsShared = true;
+        north.origin = OriginCode.OTHER;
 
         repeatAnOrderInDoubt();
 
@@ -84,22 +84,32 @@ class OwnAcksTest {
     }
 
     @Test
-    @KnownBug("attempt-tags-collide")
     void soIsAnotherSharersThatCameDuringTheCall() {
         scene.beforeStart = ClientCore::shareSession;
         north.positions[0] = 5;
-        north.sequencedIsShared = true;
+        north.origin = OriginCode.OTHER;
 
         repeatAnOrderInDoubt();
 
         assertThat(scene.answers).containsExactly("1 used repeat");
     }
 
-    /** The gateway takes it for this attempt's, having only the tag to go by. */
+    @Test
+    void aSharerKnowsItsOwnByItsName() {
+        scene.beforeStart = ClientCore::shareSession;
+        north.positions[0] = 5;
+        north.origin = OriginCode.OWN;
+
+        repeatAnOrderInDoubt();
+
+        assertThat(scene.answers).containsExactly("1 used acked");
+    }
+
     @Test
     void aResubmissionThatAnEarlierProgramsAttemptJustBeatIsARepeat() {
         north.passesBarriers = false;
         north.programPosition = 2;
+        north.namesRequests = false;
         scene.start().client.resubmit(action(ActionKind.NEW, 1, 1, "used"), 1);
         scene.loop.wake();
         scene.run(1);
@@ -116,41 +126,40 @@ class OwnAcksTest {
     }
 
     @Test
-    void anAckWhoseBarrierNeverPassesMayBeAnEarlierProgramsSoItsCallIsUnknown() {
+    void afterAMoveAnAckMayBeASuccessorsSoWithNoBarrierItsCallIsUnknown() {
         scene.runsAlone = true;
+        north.positions[0] = 5;
+        repeatAnOrderInDoubt();
         north.passesBarriers = false;
         south.passesBarriers = false;
-        scene.start().order("a");
+        south.namesRequests = false;
+        south.positions[0] = 5;
+        scene.order("a");
         scene.run(1);
         north.drop();
         scene.run(10);
         south.ack(north.last());
-        scene.world.runUntil(() -> !scene.answers.isEmpty(), 1_900_000_000);
+        scene.world.runUntil(() -> scene.answers.size() == 2, 1_900_000_000);
 
-        assertThat(scene.answers).containsExactly("1 a UNKNOWN");
+        assertThat(scene.answers).containsExactly("1 used acked", "2 a UNKNOWN");
     }
 
     @Test
-    void aNewIdNeedsNoBarrierAndItsAckVouchesForLaterOnes() {
-        south.passesBarriers = false;
-        scene.start().order("first");
-        scene.order("second");
+    void whatTheGatewaySaysAnAttemptMadeNeedsNoBarrier() {
+        scene.start().client.resubmit(action(ActionKind.NEW, 1, 1, "a"), 1);
+        scene.loop.wake();
         scene.run(1);
-        north.ack(north.attempts.get(0));
-        north.drop();
-        south.positions[0] = 1;
-        scene.run(10);
-        south.ack(north.last());
+        north.ack(north.last());
         scene.run(1);
 
         assertThat(north.barriers).containsOnly(0);
-        assertThat(scene.answers).containsExactly("1 first acked", "2 second acked");
+        assertThat(scene.answers).containsExactly("1 a acked");
     }
 
     @Test
-    void aCancelThatLeftBeforeTheRankIsItsOwnThoughItCountsAsASharers() {
+    void aCancelThatLeftBeforeTheRankIsItsOwnByItsName() {
         north.offersAtLogon = false;
-        north.sequencedIsShared = true;
+        north.origin = OriginCode.OWN;
         north.positions[0] = 5;
         scene.start().submit(action(ActionKind.CANCEL, 1, 1, "c"));
         scene.run(1);

@@ -29,6 +29,7 @@ import halyard.clientprotocol.sbe.OpenOrdersEncoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyEncoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
+import halyard.clientprotocol.sbe.OriginCode;
 import halyard.clientprotocol.sbe.OriginalEncoder;
 import halyard.clientprotocol.sbe.OutcomeCode;
 import halyard.clientprotocol.sbe.PingDecoder;
@@ -85,7 +86,10 @@ final class ScriptedGateway implements Duty {
     /** If set, acks are of the attempt with this tag. */
     int sequencedTag;
 
-    boolean sequencedIsShared;
+    /** If not, its acks answer no attempt, as those of an earlier connection's don't. */
+    boolean namesRequests = true;
+
+    OriginCode origin = OriginCode.HOLDER;
     /** Where its barriers say that the program began. */
     long programPosition;
 
@@ -237,10 +241,10 @@ final class ScriptedGateway implements Duty {
                 .kind(attempt.kind)
                 .outcome(fillCount > 0 ? OutcomeCode.TRADED : OutcomeCode.RESTED)
                 .repeat(Wire.bool(repeat))
-                .request(attempt.request)
+                .request(namesRequests ? attempt.request : AckEncoder.requestNullValue())
                 .shard(shard)
                 .attemptTag(sequencedTag != 0 ? sequencedTag : repeat ? 0 : attempt.tag)
-                .shared(Wire.bool(sequencedIsShared))
+                .origin(origin)
                 .clientId(attempt.clientId)
                 .refId("")
                 .limit());

@@ -353,6 +353,7 @@ public final class EventReader {
         action.reservation = false;
         action.tellsOwner = false;
         action.attemptTag = Action.NO_ATTEMPT;
+        action.sender = Action.UNNAMED;
         action.isShared = false;
         action.setTerms(OrderTerms.PLAIN);
     }

@@ -18,6 +18,7 @@ public final class Action {
 
     public static final int NO_ATTEMPT = 0;
     public static final int MAX_ATTEMPT_TAG = (1 << 29) - 1;
+    public static final long UNNAMED = 0;
 
     /** These bits of the first byte begin a prefix that holds the {@link #attemptTag}. */
     private static final int PREFIX = 0xC0;
@@ -34,8 +35,8 @@ public final class Action {
     private static final int RESERVATION_BIT = 0x20;
     /** Where a new order's time in force begins. */
     private static final int TELLS_OWNER_BIT = 0x08;
-    /** Only behind a prefix, since a first byte with it is no action's. */
-    private static final int SHARED_BIT = FIRST_OTHER_TAG;
+    /** A word follows, with the sender and above it {@link #isShared}. Only behind a prefix, since a first byte with it is no action's. */
+    private static final int SENDER_BIT = FIRST_OTHER_TAG;
     /** Stands for the third bit of the time in force. */
     private static final int DAY_BIT = 0x80;
 
@@ -69,6 +70,12 @@ public final class Action {
      * resends. Actions from before format 6 have {@link #NO_ATTEMPT}.
      */
     public int attemptTag;
+
+    /**
+     * The random name of the program that sent it, above 0, from feature level 8. A connection that has been seen to hold its session
+     * leaves it {@link #UNNAMED}, since the journal then says whose it is.
+     */
+    public long sender;
 
     /**
      * Set as it is sequenced, from feature level 8: it is not from the program that held its session then, so its tag is none of that
@@ -206,6 +213,7 @@ public final class Action {
         reservation = other.reservation;
         tellsOwner = other.tellsOwner;
         attemptTag = other.attemptTag;
+        sender = other.sender;
         isShared = other.isShared;
         hasTerms = other.hasTerms;
         if (hasTerms) {
@@ -216,15 +224,19 @@ public final class Action {
     public void write(ByteWriter out) {
         byte[] base = out.base();
         long at = out.open();
-        if (attemptTag != NO_ATTEMPT || hasTerms || isShared) {
+        long senderWord = isShared ? sender | Long.MIN_VALUE : sender;
+        if (attemptTag != NO_ATTEMPT || hasTerms || senderWord != 0) {
             int firstByte = PREFIX | (hasTerms ? TERMS_BIT : 0) | (attemptTag & ~PREFIX_MASK & 0xFF);
             at = putWord(base, at, firstByte | attemptTag >>> TAG_BITS_IN_FIRST_BYTE << Byte.SIZE, Integer.BYTES);
         }
         int time = timeInForce.ordinal();
         int flags = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
         flags |= kind == ActionKind.REPLACE && tellsOwner ? TELLS_OWNER_BIT : 0;
-        flags |= isShared ? SHARED_BIT : 0;
+        flags |= senderWord != 0 ? SENDER_BIT : 0;
         at = putWord(base, at, kind.ordinal() | flags | (reservation ? RESERVATION_BIT : 0), 1);
+        if (senderWord != 0) {
+            at = putWord(base, at, senderWord, Long.BYTES);
+        }
         at = putVarLong(base, at, session);
         at = putVarLong(base, at, account);
         at = putVarLong(base, at, instrument);
@@ -251,10 +263,12 @@ public final class Action {
         attemptTag = readAttemptTag(in);
         int flags = in.readByte();
         int time = (flags >> 3 & 3) | (flags & DAY_BIT) >> 5;
-        isShared = (flags & SHARED_BIT) != 0;
-        if ((isShared && !hasPrefix) || time >= TIMES_IN_FORCE.length) {
+        if (((flags & SENDER_BIT) != 0 && !hasPrefix) || time >= TIMES_IN_FORCE.length) {
             throw new MalformedDataException("unknown record " + flags);
         }
+        long senderWord = readSenderWord(flags, in);
+        sender = senderWord & Long.MAX_VALUE;
+        isShared = senderWord < 0;
         kind = KINDS[flags & 3];
         side = hasRef() ? Side.BUY : SIDES[flags >> 2 & 1];
         tellsOwner = kind == ActionKind.REPLACE && (flags & TELLS_OWNER_BIT) != 0;
@@ -279,8 +293,7 @@ public final class Action {
 
     /** Passes over an action without terms. */
     public static void skip(ByteReader in) {
-        readAttemptTag(in);
-        ActionKind kind = KINDS[in.readByte() & 3];
+        ActionKind kind = skipToSession(in);
         in.skipVarLongs(3);
         ClientId.skip(in);
         skipAfterId(kind, in);
@@ -288,13 +301,23 @@ public final class Action {
 
     /** Like {@link #skip}, but reads the account, the instrument and the client ID. */
     public void readScopedId(ByteReader in) {
-        readAttemptTag(in);
-        ActionKind skipped = KINDS[in.readByte() & 3];
+        ActionKind skipped = skipToSession(in);
         in.skipVarLongs(1);
         account = in.readVarInt();
         instrument = in.readVarInt();
         clientId.read(in);
         skipAfterId(skipped, in);
+    }
+
+    private static ActionKind skipToSession(ByteReader in) {
+        readAttemptTag(in);
+        int flags = in.readByte();
+        readSenderWord(flags, in);
+        return KINDS[flags & 3];
+    }
+
+    private static long readSenderWord(int flags, ByteReader in) {
+        return (flags & SENDER_BIT) == 0 ? 0 : in.readWord(Long.BYTES);
     }
 
     private static void skipAfterId(ActionKind kind, ByteReader in) {

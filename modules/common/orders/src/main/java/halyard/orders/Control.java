@@ -57,6 +57,13 @@ public sealed interface Control
     /** Sets each value that is its slot's next. Its event has none of them, since nobody reads it. */
     record SetSessionValues(List<SessionValue> values) implements Control {
         public static final int MAX_ENCODED_LENGTH = 384;
+
+        /** What its event keeps: only that a program has taken a session, which the gateways of earlier ones must see. */
+        public SetSessionValues successions() {
+            return new SetSessionValues(values.stream()
+                    .filter(value -> value.slot() == SessionValue.Slot.PROGRAM)
+                    .toList());
+        }
     }
 
     /**

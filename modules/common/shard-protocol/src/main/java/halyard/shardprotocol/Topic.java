@@ -41,7 +41,9 @@ public final class Topic {
             if (event.owner != EventReader.NO_OWNER) {
                 to.accept(event.owner);
             }
-        } else if (event.kind != EventKind.CONTROL || !(event.control instanceof Control.SetSessionValues)) {
+        } else if (event.kind == EventKind.CONTROL && event.control instanceof Control.SetSessionValues set) {
+            set.values().forEach(succession -> to.accept(succession.session()));
+        } else {
             to.accept(event.kind == EventKind.CUT ? event.cut.order.session : EVERYTHING);
         }
     }

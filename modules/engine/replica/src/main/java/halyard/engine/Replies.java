@@ -152,7 +152,7 @@ public final class Replies {
                 .limit());
     }
 
-    public void repeat(long attempt, StoredAction first) {
+    public void repeat(long attempt, StoredAction first, long holder) {
         for (int from = 0, to; from < first.length; from = to) {
             to = first.length - from <= MAX_REPEAT_PART ? first.length : endOfPart(first, from);
             repeat.wrapAndApplyHeader(claim(to - from), 0, header)
@@ -160,6 +160,7 @@ public final class Replies {
                     .position(first.position)
                     .epoch(first.epoch)
                     .timeMicros(first.timeMicros)
+                    .holder(holder)
                     .putEvents(first.events, from, to - from);
             link.commit(repeat.limit());
         }

@@ -65,6 +65,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class GatewayBenchmark implements Loop {
     static final int BATCH = 100;
 
+    private static final long PROGRAM_NAME = 7;
     private static final int INSTRUMENTS = 2400;
 
     /** The time in the gateway, and the garbage of the whole thread. */
@@ -153,6 +154,7 @@ final class GatewayBenchmark implements Loop {
                     .lastGeneration(1)
                     .wantsGeneration(Bool.NO)
                     .sharesSession(Bool.NO)
+                    .programName(PROGRAM_NAME)
                     .ageMicros(0)
                     .defersStart(Bool.NO)
                     .session(i < sessionCount ? i + 1 : 0);
@@ -273,7 +275,9 @@ final class GatewayBenchmark implements Loop {
     private int prepareTurn() {
         blocksLength = 0;
         writer.begin(position + 1, 3, 0);
+        long sessionsSeenToHold = actions;
         for (int i = 0; i < BATCH; i++) {
+            action.sender = actions % sessions.size() < sessionsSeenToHold ? Action.UNNAMED : PROGRAM_NAME;
             action.session = SessionKey.of(1, (int) (actions++ % sessions.size()) + 1);
             action.attemptTag = (int) actions;
             action.instrument = (int) (actions * 7 % INSTRUMENTS) + 1;

@@ -177,6 +177,7 @@ final class RawClient implements LinkHandler {
                     .lastGeneration(0)
                     .wantsGeneration(Bool.NO)
                     .ageMicros(0)
+                    .programName(0)
                     .sharesSession(sharesSession ? Bool.YES : Bool.NO)
                     .startsLate(startsLate ? Bool.YES : Bool.NO);
             var group = logon.cursorsCount(cursors.length);

@@ -437,6 +437,7 @@ final class ScriptedReplica implements Duty {
                             .position(group.position())
                             .epoch(group.epoch())
                             .timeMicros(group.timeMicros())
+                            .holder(0)
                             .putEvents(part, 0, part.length)
                             .limit());
                 }

@@ -15,6 +15,7 @@ import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.OriginCode;
 import halyard.clientprotocol.sbe.OutcomeCode;
 import halyard.clientprotocol.sbe.RejectEncoder;
 import halyard.clientprotocol.sbe.SiteCode;
@@ -244,7 +245,7 @@ final class StandInGateway implements Duty {
                     .repeat(submit.resubmission())
                     .request(submit.request())
                     .attemptTag(submit.attemptTag())
-                    .shared(Bool.NO)
+                    .origin(OriginCode.HOLDER)
                     .putClientId(clientId, 0, clientId.capacity())
                     .putRefId(refId, 0, refId.capacity())
                     .limit());

@@ -3,6 +3,7 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.CloseCode;
+import halyard.clientprotocol.sbe.OriginCode;
 import halyard.orders.Site;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -89,25 +90,26 @@ final class BarrierTest extends PlainScenario {
     }
 
     @Test
-    void anAckIsSharedUnlessTheHoldingProgramOfThisSessionSentIt() {
+    void anAckSaysWhoseAttemptWasSequenced() {
         PlainClient passed = logOn(Site.SOUTH);
         PlainClient holder = logOnWithOrder(Site.NORTH);
-        assertThat(holder.isAckShared).isFalse();
+        assertThat(holder.ackOrigin).isEqualTo(OriginCode.OWN);
 
         share(Site.NORTH).buy("sharer's");
         holder.awaitAnswer("sharer's");
-        assertThat(holder.isAckShared).isTrue();
+        assertThat(holder.ackOrigin).isEqualTo(OriginCode.OTHER);
 
         holder.buy("own");
         holder.awaitAnswer("own");
+        assertThat(holder.ackOrigin).as("once it is seen to hold the shard").isEqualTo(OriginCode.HOLDER);
         passed.cancel("late", "order");
         holder.awaitAnswer("late");
-        assertThat(holder.isAckShared).as("a passed program's cancel").isTrue();
+        assertThat(holder.ackOrigin).as("a passed program's cancel").isEqualTo(OriginCode.OTHER);
 
         PlainClient otherSession = logOn(Site.NORTH, 2);
         otherSession.buy("own");
         otherSession.awaitAnswer("own");
-        assertThat(otherSession.isAckShared).as("another session's repeat").isTrue();
+        assertThat(otherSession.ackOrigin).as("another session's repeat").isEqualTo(OriginCode.OTHER);
     }
 
     @Test

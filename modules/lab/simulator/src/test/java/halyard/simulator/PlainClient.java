@@ -17,6 +17,8 @@ import halyard.clientprotocol.sbe.MassCancelEncoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.OriginCode;
+import halyard.clientprotocol.sbe.OriginalDecoder;
 import halyard.clientprotocol.sbe.PingEncoder;
 import halyard.clientprotocol.sbe.RejectDecoder;
 import halyard.clientprotocol.sbe.ScopeCode;
@@ -53,7 +55,10 @@ final class PlainClient implements LinkHandler {
 
     // Of its last ack, and its last barrier.
     long ackPosition;
-    boolean isAckShared;
+    OriginCode ackOrigin = OriginCode.NULL_VAL;
+    /** Whether the gateway said that an attempt of this connection made it. */
+    boolean isAckOwn;
+
     long barrierPosition;
     long programPosition;
 
@@ -66,6 +71,7 @@ final class PlainClient implements LinkHandler {
     private final MessageHeaderEncoder out = new MessageHeaderEncoder();
     private final MessageHeaderDecoder in = new MessageHeaderDecoder();
     private final List<String> requests = new ArrayList<>();
+    private boolean isOriginal;
     private long pingDueNs = Long.MAX_VALUE;
 
     /** Returns once it has logged on. */
@@ -106,6 +112,7 @@ final class PlainClient implements LinkHandler {
                     .lastGeneration(0)
                     .wantsGeneration(Bool.NO)
                     .sharesSession(shares ? Bool.YES : Bool.NO)
+                    .programName(0)
                     .ageMicros(0)
                     .defersStart(Bool.NO)
                     .startsLate(Bool.YES)
@@ -216,10 +223,13 @@ final class PlainClient implements LinkHandler {
             case AckDecoder.TEMPLATE_ID -> {
                 var ack = new AckDecoder().wrapAndApplyHeader(frame, 0, in);
                 ackPosition = ack.position();
-                isAckShared = ack.shared() == Bool.YES;
+                ackOrigin = ack.origin();
+                isAckOwn = ack.request() != AckDecoder.requestNullValue() && (ack.repeat() == Bool.NO || isOriginal);
+                isOriginal = false;
                 String id = ack.clientId();
                 heard.add(id.isEmpty() ? ack.refId() + " " + ack.cancelCause() : id + " " + ack.outcome());
             }
+            case OriginalDecoder.TEMPLATE_ID -> isOriginal = true;
             case RejectDecoder.TEMPLATE_ID -> {
                 var reject = new RejectDecoder().wrapAndApplyHeader(frame, 0, in);
                 note(reject.request(), reject.cause().name());

@@ -73,8 +73,7 @@ final class StandbyConnectionTest extends PlainScenario {
             client.buy("early");
         });
         stale.stopPinging();
-        stale.awaitAnswer("early");
-        assertThat(stale.isAckShared).isTrue();
+        assertThat(stale.awaitAnswer("early")).isEqualTo("early RESTED");
         run(200);
 
         buy(live, "later");

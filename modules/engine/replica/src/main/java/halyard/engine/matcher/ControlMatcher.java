@@ -51,7 +51,7 @@ final class ControlMatcher {
         } else if (control instanceof Control.SetSessionValues set) {
             set.values()
                     .forEach(value -> set(new SessionRecord.Stored(value, state.position, epoch, timeMicros), state));
-            events.control(new Control.SetSessionValues(List.of()));
+            events.control(set.successions());
         } else if (control instanceof Control.CopiedNote copy) {
             state.sessions.set(copy.note());
             events.control(new Control.SetSessionValues(List.of()));

@@ -244,7 +244,7 @@ final class Lookups {
         if (!wanted || (backedUp && stored.length > SHORT_REPEAT_BYTES)) {
             return reject(question, RejectCause.OVERLOAD);
         }
-        replies.repeat(question.number, stored);
+        replies.repeat(question.number, stored, names.generationOf(action.session));
         return end(question);
     }
 

@@ -78,7 +78,7 @@ final class MatchedNames implements NamingRule.Journal {
 
     @Override
     public long generationOf(int session) {
-        return recordOf(session).versionOf(SessionValue.Slot.GENERATION);
+        return matcher.state().sessions.generationOf(session);
     }
 
     @Override

@@ -58,6 +58,10 @@ public final class SessionRecords {
                 false);
     }
 
+    long generationOf(int session) {
+        return rows.get(session, Column.GENERATION);
+    }
+
     /** See {@link SessionRecord#guardMark}. */
     public void markGuard(int session, long mark) {
         beforeChange(session);

@@ -342,7 +342,8 @@ final class Connection extends EncodingClient implements LinkHandler {
             link.setOwner(login.firm().id());
             session = server.core.open(login, logon.session(), logon.cursors(), this);
             server.places.take(login.firm().id());
-            sessionKey = session.key;
+            tenure = session.tenure;
+            session.tenure.nameProgram(logon.programName());
             session.tenure.begin(logon.claim());
             if (logon.listingDigest() == 0 && moved == null && !server.core.hasListingsToTell()) {
                 session.start.awaitListings();

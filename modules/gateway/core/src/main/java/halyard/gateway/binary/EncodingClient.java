@@ -7,6 +7,7 @@ import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.Client;
+import halyard.gateway.session.Tenure;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
@@ -28,8 +29,9 @@ abstract class EncodingClient implements Client {
     final BinaryServer server;
     /** A {@link HeldLink} until the logon has its answer. */
     Link link;
-    /** Set by the logon. */
-    int sessionKey;
+
+    @SuppressWarnings("NullAway.Init") // Set by the logon.
+    Tenure tenure;
 
     EncodingClient(BinaryServer server, Link link) {
         this.server = server;
@@ -47,17 +49,17 @@ abstract class EncodingClient implements Client {
     @Override
     public void onAck(EventReader event, boolean repeat) {
         tellNewListings();
-        server.reports.ack(link, sessionKey, AckEncoder.requestNullValue(), event, repeat);
+        server.reports.ack(link, tenure.originOf(event.action), AckEncoder.requestNullValue(), event, repeat);
     }
 
     @Override
     public void onAnswer(long request, EventReader event) {
-        server.reports.ack(link, sessionKey, request, event, false);
+        server.reports.ack(link, tenure.originOf(event.action), request, event, false);
     }
 
     @Override
     public void onRepeat(long request, EventReader event) {
-        server.reports.ack(link, sessionKey, request, event, true);
+        server.reports.ack(link, tenure.originOf(event.action), request, event, true);
     }
 
     @Override

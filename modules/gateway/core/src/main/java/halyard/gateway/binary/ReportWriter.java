@@ -28,6 +28,7 @@ import halyard.orders.MarketControl;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
+import halyard.orders.Origin;
 import halyard.orders.RejectCause;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
@@ -66,7 +67,7 @@ final class ReportWriter {
                 .getLong(0);
     }
 
-    void ack(Link link, int session, long request, EventReader event, boolean repeat) {
+    void ack(Link link, Origin origin, long request, EventReader event, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
         beginAck(link, event, repeat ? 0 : event.reportNumber);
@@ -82,7 +83,7 @@ final class ReportWriter {
                 .putCode(AckEncoder.cancelCauseEncodingOffset(), event.cancelCause.ordinal())
                 .putLong(AckEncoder.requestEncodingOffset(), request)
                 .putInt(AckEncoder.attemptTagEncodingOffset(), action.attemptTag)
-                .putCode(AckEncoder.sharedEncodingOffset(), action.isShared || action.session != session ? 1 : 0);
+                .putCode(AckEncoder.originEncodingOffset(), origin.ordinal());
         endAck(link, action.clientId, action.refId);
     }
 
@@ -255,7 +256,7 @@ final class ReportWriter {
                 .putLong(AckEncoder.sequenceEncodingOffset(), event.result.sequence)
                 .putLong(AckEncoder.timeMicrosEncodingOffset(), event.timeMicros)
                 .putInt(AckEncoder.epochEncodingOffset(), event.epoch)
-                .putCode(AckEncoder.sharedEncodingOffset(), 0)
+                .putCode(AckEncoder.originEncodingOffset(), Origin.HOLDER.ordinal())
                 .putInt(AckEncoder.instrumentEncodingOffset(), event.action.instrument)
                 .putShort(AckEncoder.shardEncodingOffset(), Sharding.shardOf(event.action.instrument, shardCount));
         return ack.wrap(frame, MessageHeaderEncoder.ENCODED_LENGTH);

@@ -49,6 +49,7 @@ final class RequestReader {
     record Logon(
             int session,
             Tenure.Claim claim,
+            long programName,
             boolean wantsEarlier,
             List<Cursor> cursors,
             boolean defersStart,
@@ -181,6 +182,7 @@ final class RequestReader {
         return new Logon(
                 logon.session(),
                 claimOf(logon),
+                tagAt(LogonDecoder.programNameEncodingOffset()),
                 wantsEarlier,
                 cursors,
                 defersStart,

@@ -8,6 +8,7 @@ import halyard.gateway.session.NamedSessions;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.RepeatedGroup;
+import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
@@ -44,6 +45,7 @@ public final class Acks {
         if (attempt != null) {
             // A cancel's second sending may be answered before the stream shows its first.
             EventReader event = group.first();
+            attempt.owner().tenure.onSuccession(shard, group.holder); // It may be ahead of the stream.
             group.isOriginal = event.position > parts.streams.position() && attempt.made(event.action);
             answer(attempt, group);
         }
@@ -101,6 +103,9 @@ public final class Acks {
     private void settle(EventReader event, Streams streams) {
         Attempt maker = table.makerOf(event.action);
         noteStart(maker, event);
+        if (maker != null && event.action.sender != Action.UNNAMED) {
+            maker.owner().tenure.onOwnAction(shard, event.action);
+        }
         for (Attempt attempt = table.firstAt(event.action), next; attempt != null; attempt = next) {
             next = table.nextAt(attempt, event.action);
             Session owner = attempt.owner();

@@ -92,7 +92,11 @@ public final class Attempt extends Submission {
     }
 
     boolean made(Action sequenced) {
-        return mayBeSequenced() && action.attemptTag == sequenced.attemptTag && isFor(sequenced);
+        return mayBeSequenced()
+                && action.attemptTag == sequenced.attemptTag
+                && action.sender == sequenced.sender
+                && (action.sender != Action.UNNAMED || !sequenced.isShared)
+                && isFor(sequenced);
     }
 
     boolean isFor(Action other) {

@@ -23,6 +23,8 @@ public final class Barriers {
 
         @Nullable
         Passed passed;
+        /** Its connection still held the shard here. */
+        long heldAt;
 
         @Nullable
         RejectCause failure;
@@ -86,6 +88,7 @@ public final class Barriers {
             call.failure = holderIn(record) < own ? RejectCause.DISK_FULL : RejectCause.OVERLOAD;
         } else {
             SessionRecord.Stored program = record.in(SessionValue.Slot.PROGRAM);
+            call.heldAt = record.position();
             call.passed = new Passed(
                     shard.index,
                     shard.era(),
@@ -103,6 +106,12 @@ public final class Barriers {
         Session session = call.session;
         Passed passed = call.passed;
         if (passed != null && session.isOpen() && session.reportPosition(shard.index) >= passed.position) {
+            if (!session.reports(shard.index).isCoveredAfter(call.heldAt)) {
+                // A successor might have come unseen in between.
+                call.passed = null;
+                write(session, record -> onRecord(call, record));
+                return false;
+            }
             session.client.onBarrierPassed(call.request, passed);
         } else if (call.failure != null) {
             session.reject(

@@ -141,6 +141,11 @@ public final class Reader {
         return coveredFrom != null && place().isReachedFrom(coveredFrom);
     }
 
+    /** Whether the live stream has left out nothing of its session's after that position. */
+    public boolean isCoveredAfter(long position) {
+        return coveredFrom != null && coveredFrom.position() <= position;
+    }
+
     Place place() {
         return Objects.requireNonNull(place);
     }

@@ -217,7 +217,9 @@ public final class Session {
             tenure.onUse();
             action.session = key;
             action.reservation = false;
-            core.shardOf(action.instrument).router.submit(this, request, action, resubmission, deadline, naming);
+            Shard shard = core.shardOf(action.instrument);
+            action.sender = tenure.senderOn(shard.index);
+            shard.router.submit(this, request, action, resubmission, deadline, naming);
         }
     }
 

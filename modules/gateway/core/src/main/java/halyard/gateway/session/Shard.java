@@ -25,8 +25,10 @@ import halyard.gateway.uplink.RepeatedGroup;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.ReplicaListener;
 import halyard.gateway.uplink.Replicas;
+import halyard.orders.Control;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.runtime.AckStage;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
@@ -316,6 +318,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     @Override
     public void onEvent(EventReader event, DirectBuffer buffer, int start) {
         if (event.kind == EventKind.CONTROL) {
+            if (event.control instanceof Control.SetSessionValues successions) {
+                successions.values().forEach(this::onSuccession);
+            }
             massCancels.onEvent(event);
             onControl.accept(this, event);
             return;
@@ -323,6 +328,12 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         acks.onEvent(event, buffer, start, streams);
         if (event.endsStep) {
             sequences.onSequenced(event.action.instrument, event.result.sequence);
+        }
+    }
+
+    private void onSuccession(SessionValue program) {
+        for (Session connection : List.copyOf(sessions.of(program.session()))) {
+            connection.tenure.onSuccession(index, program.version());
         }
     }
 }

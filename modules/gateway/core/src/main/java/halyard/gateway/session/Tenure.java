@@ -2,8 +2,11 @@ package halyard.gateway.session;
 
 import halyard.gateway.base.EndCause;
 import halyard.gateway.queries.RankSearch;
+import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.AttemptTags;
 import halyard.orders.Generation;
+import halyard.orders.Origin;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import java.util.Objects;
@@ -42,9 +45,15 @@ public final class Tenure {
         PASSED
     }
 
+    private static final String LATER_CONNECTION = "a later connection has the session";
+
     private final GatewayCore core;
     private final Session session;
 
+    /** By shard: whether the stream has shown an action of this very connection as the holder's. */
+    private final boolean[] isSeenToHold;
+
+    private long programName;
     private State state = State.UNCONNECTED;
     private Claim claim = Claim.SHARES;
     private @Nullable RankSearch search;
@@ -58,6 +67,33 @@ public final class Tenure {
     Tenure(GatewayCore core, Session session) {
         this.core = core;
         this.session = session;
+        isSeenToHold = new boolean[core.shards.length];
+        programName = AttemptTags.wide(core.context.loop().random());
+    }
+
+    /** A program that gives all its connections one name knows their actions for its own. Otherwise each has a name to itself. */
+    public void nameProgram(long name) {
+        programName = name > 0 ? name : programName;
+    }
+
+    /** For {@link Action#sender}. Behind an action of its own, whatever the holder sends is its own until {@link #onSuccession}. */
+    long senderOn(int shard) {
+        return isSeenToHold[shard] ? Action.UNNAMED : programName;
+    }
+
+    /** The live stream shows an action that this connection sent under its name. */
+    public void onOwnAction(int shard, Action sequenced) {
+        isSeenToHold[shard] |= !sequenced.isShared && generation != Generation.NONE;
+    }
+
+    public Origin originOf(Action sequenced) {
+        if (sequenced.session != session.key) {
+            return Origin.OTHER;
+        }
+        if (sequenced.sender != Action.UNNAMED) {
+            return sequenced.sender == programName ? Origin.OWN : Origin.OTHER;
+        }
+        return sequenced.isShared ? Origin.OTHER : Origin.HOLDER;
     }
 
     /** Call it as a connection logs on. */
@@ -168,7 +204,17 @@ public final class Tenure {
             if (isStated && session.isOpen()) {
                 session.client.onLaterGeneration(shard, holder);
             }
-            core.presence.dismiss(session, EndCause.SUPERSEDED, "a later connection has the session");
+            core.presence.dismiss(session, EndCause.SUPERSEDED, LATER_CONNECTION);
+        }
+    }
+
+    /** The same, when that holder's acks may come next. If it is a later program, this one must hear none, and ends at once. */
+    public void onSuccession(int shard, long holder) {
+        if (holder > generation && !Generation.areOfOneProgram(holder, generation)) {
+            onHolder(shard, holder);
+            if (state == State.PASSED && session.isOpen()) {
+                session.end(EndCause.SUPERSEDED, LATER_CONNECTION);
+            }
         }
     }
 

@@ -16,6 +16,9 @@ public final class RepeatedGroup {
     /** Of the attempt that it answers. */
     public long request;
 
+    /** Of a replica's repeat: the generation that held the attempt's session when it was sent. */
+    public long holder;
+
     private final ExpandableArrayBuffer bytes;
     private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;

@@ -278,6 +278,7 @@ public final class ReplicaLink {
             repeated.begin(repeat.position(), repeat.epoch(), repeat.timeMicros());
         }
         if (repeated.append(frame, repeat.limit() + RepeatDecoder.eventsHeaderLength(), repeat.eventsLength())) {
+            repeated.holder = repeat.holder();
             listener.onRepeat(repeatedAttempt, repeated);
             repeatedAttempt = -1;
         }

@@ -26,8 +26,9 @@ record Logon(
         long graceMs,
         boolean wantsEarlier,
         Tenure.Claim claim,
-        long generation) {
-    /**  Throws {@link BadRequest}. */
+        long generation,
+        long programName) {
+    /** Throws {@link BadRequest}. */
     static Logon read(Fields fields, long venueId) {
         if (!fields.text(Field.TYPE).equals("logon")) {
             throw new BadRequest("the first message must be a logon");
@@ -43,7 +44,8 @@ record Logon(
                 fields.number(Field.CANCEL_ON_DISCONNECT_MS, Setting.Guard.MIN_GRACE_MS, Setting.Guard.MAX_GRACE_MS, 0),
                 fields.number(Field.STARTED_MICROS, 0, Long.MAX_VALUE, 0) != 0,
                 claimOf(fields, generation),
-                generation);
+                generation,
+                fields.number(Field.PROGRAM_NAME, 1, Long.MAX_VALUE, 0));
         fields.optional(Field.AGE_MICROS); // Earlier clients give one.
         fields.flag(Field.RESTATEMENTS, false); // They are always sent.
         fields.requireAllRead();

@@ -2,6 +2,7 @@ package halyard.web.socket;
 
 import halyard.events.EventReader;
 import halyard.gateway.uplink.OwnFill;
+import halyard.orders.Origin;
 import halyard.orders.Sharding;
 import halyard.orders.StepKind;
 import halyard.venue.Instrument;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 record SocketReports(SocketConnection connection, int shardCount, IntFunction<@Nullable Instrument> listed) {
     static final long NO_REQUEST = -1;
 
-    void ack(int session, long request, EventReader event, boolean repeat, @Nullable String flag) {
+    void ack(Origin origin, long request, EventReader event, boolean repeat, @Nullable String flag) {
         Instrument instrument = listed.apply(event.action.instrument);
         if (instrument == null) {
             return;
@@ -24,8 +25,8 @@ record SocketReports(SocketConnection connection, int shardCount, IntFunction<@N
                 ? Restatements.trigger(event, instrument, shardOf(event))
                 : Reports.ack(event, instrument, shardOf(event), repeat)
                         .integer("attempt_tag", event.action.attemptTag);
-        if (event.action.isShared || event.action.session != session) {
-            ack.flag("shared", true);
+        if (origin != Origin.HOLDER) {
+            ack.text("origin", origin == Origin.OWN ? "own" : "other");
         }
         if (request != NO_REQUEST) {
             ack.wide("request", request);

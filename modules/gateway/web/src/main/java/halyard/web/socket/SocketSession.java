@@ -68,6 +68,7 @@ final class SocketSession implements Client {
         logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
         requests = new SocketRequests(server, connection, core, session, answers);
+        session.tenure.nameProgram(logon.programName());
         session.tenure.begin(logon.claim());
         String problem = logon.generation() == Generation.NONE ? null : session.tenure.take(logon.generation());
         if (problem != null) {
@@ -199,7 +200,7 @@ final class SocketSession implements Client {
     }
 
     private void sendAck(long request, EventReader event, boolean repeat, @Nullable String flag) {
-        reports.ack(session.key, request, event, repeat, flag);
+        reports.ack(session.tenure.originOf(event.action), request, event, repeat, flag);
         session.timer.onOutput();
     }
 

@@ -25,7 +25,7 @@ final class FirstForms {
             Tag.REPORT_NUMBER,
             Tag.ORDER_SESSION);
     private static final List<String> DELIVERY_FIELDS =
-            List.of("request", "repeat", "report_number", "session", "fills", "attempt_tag", "shared", "original");
+            List.of("request", "repeat", "report_number", "session", "fills", "attempt_tag", "origin", "original");
 
     private final Findings findings;
     private final Tally tally;
