@@ -175,7 +175,7 @@ class DirectoryTest {
         for (String key : List.of("reads", "watches")) {
             Session session = logOn(key, 0);
             session.massCancel(1, MassCancel.ofFirm(0, sell("all", 1, 1).clientId), session.deadlineFromNow());
-            session.queryOpenOrders(2, 0, 1, session.deadlineFromNow());
+            session.queries.openOrders(2, 0, 1, session.deadlineFromNow());
             venue.run(200);
         }
 

@@ -55,6 +55,6 @@ class PresenceTest {
     private void askForGuard() {
         session.tenure.begin(Tenure.Claim.BRINGS_OWN);
         session.tenure.take(1);
-        session.cancelOnDisconnect(1000);
+        session.tenure.cancelOnDisconnect(1000);
     }
 }

@@ -62,7 +62,7 @@ class SessionRecordsTest {
                 .toList();
         venue.run(1000);
 
-        assertThat(crowd).allMatch(session -> session.reportPosition(0) == venue.shard.position);
+        assertThat(crowd).allMatch(session -> session.reports.position(0) == venue.shard.position);
         assertThat(replica.sessionQueries).isOne();
         assertThat(replica.pagesRead).isZero();
     }
@@ -74,7 +74,7 @@ class SessionRecordsTest {
 
         Session session = open(core, HIGH_NUMBER);
         session.tenure.begin(Tenure.Claim.SHARES);
-        session.cancelOnDisconnect(1000);
+        session.tenure.cancelOnDisconnect(1000);
         venue.run(500);
 
         assertThat(venue.secondShard.in(Site.NORTH).presence.values())

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.admin.MarketDesk;
 import halyard.admin.VenueOperator;
-import halyard.gateway.trades.InstrumentTrades;
+import halyard.gateway.trades.TradeSummary;
 import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.MarketControl;
@@ -45,7 +45,7 @@ class BustedAuctionTest extends VenueTest {
 
     @Test
     void theLastPriceGoesBackPastAllTheTradesThatANodeKeeps() {
-        int fills = InstrumentTrades.TRADES_KEPT;
+        int fills = TradeSummary.TRADES_KEPT;
         cross(7, "earlier", "90");
         for (int i = 0; i < fills; i++) {
             north.place(101, "I7", "b" + i, "buy", "1", "100");

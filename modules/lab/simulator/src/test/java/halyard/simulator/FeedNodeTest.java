@@ -60,7 +60,7 @@ final class FeedNodeTest {
     void snapshotsAndRecentCursorsAreServedFromMemory() {
         sell(1, 20);
         first.subscribe(List.of());
-        long before = trader.reportPosition(0);
+        long before = trader.reports.position(0);
         sell(1, 30);
         long sent = first.hub.sent();
 
@@ -139,7 +139,7 @@ final class FeedNodeTest {
         var subscriber = new Onlooker();
         Session session = logOnInWest(0, subscriber);
 
-        world.after(20 * MS, () -> session.subscribe(1, new int[] {1}, List.of(), false));
+        world.after(20 * MS, () -> session.feed.subscribe(1, new int[] {1}, List.of(), false));
         sell(1, 1);
         sell(1, 1);
         world.runFor(2000 * MS);
@@ -152,7 +152,7 @@ final class FeedNodeTest {
         var subscriber = new Onlooker();
         Session session = logOnInWest(2, subscriber);
 
-        session.subscribe(1, new int[] {1}, List.of(), false);
+        session.feed.subscribe(1, new int[] {1}, List.of(), false);
         sell(session, 1, 1);
         world.runFor(2000 * MS);
 
@@ -168,15 +168,15 @@ final class FeedNodeTest {
         Stream.of(Site.NORTH, Site.SOUTH).forEach(site -> world.network().cut(Site.WEST.ordinal(), site.ordinal()));
         sell(1, 1);
 
-        session.subscribe(1, new int[] {2}, List.of(), false);
-        session.subscribe(2, new int[] {1}, List.of(), false);
+        session.feed.subscribe(1, new int[] {2}, List.of(), false);
+        session.feed.subscribe(2, new int[] {1}, List.of(), false);
         world.runFor(1100 * MS);
         assertThat(answered).containsExactly(1L);
         assertThat(subscriber.heard).containsExactly("reject UNREACHABLE");
         subscriber.heard.clear();
         world.network().heal();
         world.runFor(5000 * MS);
-        session.subscribe(3, new int[] {1}, List.of(), false);
+        session.feed.subscribe(3, new int[] {1}, List.of(), false);
         subscriber.awaitSubscribed(world);
         sell(1, 1);
         world.runFor(1000 * MS);
@@ -189,7 +189,7 @@ final class FeedNodeTest {
         first.subscribe(List.of());
         sell(1, 5);
         var subscriber = new Onlooker();
-        logOn(first.worker, 0, subscriber).subscribe(1, new int[] {1}, List.of(), false);
+        logOn(first.worker, 0, subscriber).feed.subscribe(1, new int[] {1}, List.of(), false);
         world.runFor(20 * MS);
         long sent = first.hub.sent();
 
@@ -273,7 +273,7 @@ final class FeedNodeTest {
         /** To instrument 1, with a snapshot if there is no cursor. */
         Onlooker subscribe(List<Cursor> cursors) {
             var client = new Onlooker();
-            logOn(worker, 0, client).subscribe(1, new int[] {1}, cursors, true);
+            logOn(worker, 0, client).feed.subscribe(1, new int[] {1}, cursors, true);
             world.runFor(400 * MS);
             return client;
         }

@@ -49,7 +49,7 @@ final class FilterTest {
         Core whole = start(Site.NORTH);
         quiet.logOn(2, new Onlooker());
         var feed = new Onlooker();
-        whole.logOn(0, feed).subscribe(1, new int[0], List.of(), false);
+        whole.logOn(0, feed).feed.subscribe(1, new int[0], List.of(), false);
         feed.awaitSubscribed(world);
 
         sell(busy.logOn(1, new Onlooker()), "s", 1, 2000);
@@ -60,7 +60,7 @@ final class FilterTest {
         Session resumed = quiet.logOn(3, new Onlooker(), new Cursor(0, 0, 0));
         world.runFor(100 * MS);
 
-        assertThat(resumed.reportPosition(0)).isGreaterThan(2000);
+        assertThat(resumed.reports.position(0)).isGreaterThan(2000);
         assertThat(quiet.bytes).isLessThan(whole.bytes / 5);
     }
 
@@ -88,7 +88,7 @@ final class FilterTest {
         sell(crowd, "s", 1, 1000);
         sell(start(Site.NORTH).logOn(3, last), "last", 1, 1);
 
-        long sweep = crowd.reportPosition(0) + 1;
+        long sweep = crowd.reports.position(0) + 1;
         crowd.submit(
                 1,
                 order("sweep", 1, Side.BUY, 1002),
@@ -105,7 +105,7 @@ final class FilterTest {
         Core other = start(Site.NORTH);
         Session earlier = start(Site.NORTH).logOn(1, new Onlooker());
         sell(earlier, "a", 1, 1);
-        var cursor = new Cursor(0, earlier.reportPosition(0), earlier.reportNumber(0));
+        var cursor = new Cursor(0, earlier.reports.position(0), earlier.reports.number(0));
         sell(earlier, "b", 1, 2);
         var client = new Onlooker();
 
@@ -120,7 +120,7 @@ final class FilterTest {
     void aDropCopyHearsItsFirmsSessionsAtOtherGateways() {
         var copy = new Onlooker();
         Session watcher = start(Site.NORTH).logOn(0, copy);
-        watcher.restartReports(new Cursor(0, watcher.reportPosition(0), 0));
+        watcher.reports.restart(new Cursor(0, watcher.reports.position(0), 0));
 
         sell(start(Site.NORTH).logOn(1, new Onlooker()), "s", 1, 2);
 
@@ -133,7 +133,7 @@ final class FilterTest {
         sell(start(Site.NORTH).logOn(1, new Onlooker()), "s", 2, 3);
         var feed = new Onlooker();
 
-        other.logOn(0, feed).subscribe(1, new int[] {2}, List.of(), false);
+        other.logOn(0, feed).feed.subscribe(1, new int[] {2}, List.of(), false);
         world.runFor(3 * SECOND);
 
         assertThat(feed.idle).isNotEmpty().containsOnly("2:3");

@@ -30,7 +30,7 @@ final class MisledCandlesTest extends Scenario {
         hub.trades.want();
         world.runFor(2 * SECOND);
         var wrongPrice = new FeedNotice.OfficialPrice(CallKind.OPENING, 12, 2);
-        new ShardTrades(hub, keeper, 0).onNotice(new FeedNotice(1, 1, 0, 1, 1, wrongPrice));
+        new ShardTrades(hub.trades, keeper, 0).onNotice(new FeedNotice(1, 1, 0, 1, 1, wrongPrice));
         assertThat(hub.trades.of(1).summary().officialPrices()).isNotEmpty();
 
         restartWith(south, Doctor::lastBlock);

@@ -98,7 +98,9 @@ final class UplinkTest {
         world.runFor(30 * MS);
 
         assertThat(quiet.turns).as("only its ticks").isLessThanOrEqualTo(330 / 15 + 1);
-        assertThat(idle.reportPosition(0)).isEqualTo(trader.reportPosition(0)).isGreaterThan(620);
+        assertThat(idle.reports.position(0))
+                .isEqualTo(trader.reports.position(0))
+                .isGreaterThan(620);
     }
 
     @Test
@@ -108,11 +110,11 @@ final class UplinkTest {
         Session idle = resting.logOn(0, feed);
         Session trader = new Worker().logOn(1, new Onlooker());
         trade(trader, 3000);
-        assertThat(idle.reportPosition(0)).isEqualTo(trader.reportPosition(0));
+        assertThat(idle.reports.position(0)).isEqualTo(trader.reports.position(0));
 
         submit(trader);
         world.runFor(6 * MS);
-        idle.subscribe(1, new int[] {1}, List.of(), false);
+        idle.feed.subscribe(1, new int[] {1}, List.of(), false);
         feed.awaitSubscribed(world);
         trade(trader, 100);
 
@@ -247,7 +249,7 @@ final class UplinkTest {
 
         Onlooker watch() {
             var feed = new Onlooker();
-            logOn(0, feed).subscribe(1, new int[] {1}, List.of(), false);
+            logOn(0, feed).feed.subscribe(1, new int[] {1}, List.of(), false);
             world.runFor(20 * MS);
             return feed;
         }

@@ -99,7 +99,7 @@ public final class FeedKeeper implements Duty {
         }
         if (nowNs / WatchedBooks.TICK_NS > editedTick) {
             editedTick = nowNs / WatchedBooks.TICK_NS;
-            hub.watched.edit(shards);
+            ShardFeed.edit(hub.watched, shards);
         }
         return Math.min(dueNs, (editedTick + 1) * WatchedBooks.TICK_NS);
     }
@@ -112,7 +112,7 @@ public final class FeedKeeper implements Duty {
         from.close();
         source = null;
         shards.forEach(ShardFeed::clear);
-        hub.watched.edit(shards);
+        ShardFeed.edit(hub.watched, shards);
         hub.announce();
     }
 }

@@ -70,13 +70,13 @@ final class RelayServer {
             begin(RelayFrame.LEVEL).writeVarLong(FeatureLevel.CURRENT);
             send();
             session = core.open(Login.FOLLOWER, 0, List.of(), this);
-            session.subscribe(0, new int[0], List.of(), true);
+            session.feed.subscribe(0, new int[0], List.of(), true);
             followers.add(this);
         }
 
         void sendPositionsIfMoved() {
             long sum = IntStream.range(0, core.shards.length)
-                    .mapToLong(session::feedPosition)
+                    .mapToLong(session.feed::position)
                     .sum();
             if (sum != sumOfPositions) {
                 sumOfPositions = sum;
@@ -109,7 +109,7 @@ final class RelayServer {
             begin(RelayFrame.POSITIONS);
             for (int shard = 0; shard < core.shards.length; shard++) {
                 write(
-                        session.feedPosition(shard) + 1,
+                        session.feed.position(shard) + 1,
                         core.definitionsOf(shard).all().size());
             }
             send();

@@ -1,11 +1,11 @@
 package halyard.adapter.feed;
 
+import halyard.gateway.base.Position;
 import halyard.gateway.feed.ShardFeed;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.GatewayCore;
-import halyard.gateway.session.Session;
 import halyard.orders.ByteReader;
 import halyard.orders.Control;
 import halyard.orders.FeatureLevel;
@@ -52,7 +52,7 @@ final class RelaySource implements FeedSource, LinkHandler {
         this.core = core;
         this.shards = shards;
         positions = new long[shards.size()];
-        Arrays.fill(positions, Session.NO_POSITION);
+        Arrays.fill(positions, Position.NONE);
         owed = positions.clone();
         definitions = new int[shards.size()];
         checkNs = core.awakeNs() + 2 * PATIENCE_NS;
@@ -69,10 +69,9 @@ final class RelaySource implements FeedSource, LinkHandler {
         hasHeard = false;
         boolean awaitsSnapshot = false;
         for (int shard = 0; shard < positions.length; shard++) {
-            awaitsSnapshot |= positions[shard] == Session.NO_POSITION && core.canReach(shard);
+            awaitsSnapshot |= positions[shard] == Position.NONE && core.canReach(shard);
             hasEnded |= positions[shard] < owed[shard];
-            owed[shard] =
-                    positions[shard] == Session.NO_POSITION ? Session.NO_POSITION : core.shards[shard].streamPosition();
+            owed[shard] = positions[shard] == Position.NONE ? Position.NONE : core.shards[shard].streamPosition();
         }
         checksWithoutSnapshot = awaitsSnapshot ? checksWithoutSnapshot + 1 : 0;
         hasEnded |= checksWithoutSnapshot >= CHECKS_FOR_A_SNAPSHOT;

@@ -26,12 +26,12 @@ final class ReplicaSource extends QuietClient implements FeedSource {
         this.core = core;
         this.shards = shards;
         session = core.open(Login.PUBLIC, 0, List.of(), this);
-        session.subscribe(0, new int[0], List.of(), true);
+        session.feed.subscribe(0, new int[0], List.of(), true);
     }
 
     @Override
     public long position(int shard) {
-        return session.feedPosition(shard);
+        return session.feed.position(shard);
     }
 
     @Override

@@ -30,7 +30,7 @@ final class Repricer extends QuietClient {
     void work() {
         if (session != null
                 && underWay != null
-                && session.feedPosition(shard) >= underWay.through()
+                && session.feed.position(shard) >= underWay.through()
                 && trades.tryToFinish(underWay)) {
             abandon();
         }
@@ -46,7 +46,7 @@ final class Repricer extends QuietClient {
             underWay = next;
             Session open = core.open(Login.PUBLIC, 0, List.of(), this);
             session = open;
-            open.subscribeToTrades(new Cursor(shard, next.after(), 0, core.era(shard), next.after()));
+            open.feed.subscribeToTrades(new Cursor(shard, next.after(), 0, core.era(shard), next.after()));
             core.context.loop().wake();
         }
     }

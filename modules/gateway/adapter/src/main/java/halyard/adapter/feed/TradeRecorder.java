@@ -2,6 +2,7 @@ package halyard.adapter.feed;
 
 import halyard.adapter.QuietClient;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.Position;
 import halyard.gateway.directory.Login;
 import halyard.gateway.feed.FeedHub;
 import halyard.gateway.reports.Cursor;
@@ -42,7 +43,7 @@ final class TradeRecorder {
         this.file = file;
         loop = core.context.loop();
         followers = IntStream.range(0, hub.shardCount)
-                .mapToObj(shard -> new Follower(shard, new ShardTrades(hub, loop, shard)))
+                .mapToObj(shard -> new Follower(shard, new ShardTrades(hub.trades, loop, shard)))
                 .toList();
         nextSaveNs = loop.nanoTime() + SAVE_EVERY_NS;
         if (file != null) {
@@ -120,14 +121,14 @@ final class TradeRecorder {
         void work() {
             Session open = session == null ? core.open(Login.PUBLIC, 0, List.of(), this) : session;
             session = open;
-            if (!open.hasFeed() && open.reportPosition(shard) != Session.NO_POSITION) {
-                open.subscribeToTrades(trades.begin(open.reportPosition(shard), core.era(shard)));
+            if (!open.feed.isSubscribed() && open.reports.position(shard) != Position.NONE) {
+                open.feed.subscribeToTrades(trades.begin(open.reports.position(shard), core.era(shard)));
             }
             trades.advance(
-                    open.feedPosition(shard),
+                    open.feed.position(shard),
                     core.era(shard),
                     core.instruments().all().size());
-            if (open.feedPosition(shard) != Session.NO_POSITION) {
+            if (open.feed.position(shard) != Position.NONE) {
                 repricer.work();
             }
         }

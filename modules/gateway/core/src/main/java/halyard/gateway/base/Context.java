@@ -1,6 +1,5 @@
 package halyard.gateway.base;
 
-import halyard.gateway.directory.Instruments;
 import halyard.gateway.orders.RateLimits;
 import halyard.gateway.uplink.WorkerPort;
 import halyard.orders.Site;
@@ -16,7 +15,7 @@ public record Context(
         GatewaySettings settings,
         AwakeClock clock,
         Meters meters,
-        Instruments instruments,
+
         CoreLimits limits,
         RateLimits rates) {
     /** On the {@linkplain AwakeClock#busyNs busy clock}, so that what piles up in a long pause is read before anything is called late. */

@@ -11,18 +11,17 @@ public final class CoreLimits {
     private static final int MAX_CHAIN_LINKS = 131_072;
 
     public final SharedLimits shared;
-    /** For the {@link halyard.gateway.session.ChainRoots} of this core's connections. */
+    /** For the chains of amendments of this core's connections. */
     public final FairBudget chainLinks = new FairBudget(MAX_CHAIN_LINKS);
 
     private final Map<String, SharedBudget.Part> parts = new HashMap<>();
     private final Int2ObjectHashMap<SharedBudget.Part> backlogByFirm = new Int2ObjectHashMap<>();
     private final Int2IntCounterMap sessionsByFirm = new Int2IntCounterMap(0);
     private final SharedBudget.Part backlog;
-    private final Meters meters;
 
-    public CoreLimits(SharedLimits shared, Meters meters) {
+    public CoreLimits(SharedLimits shared) {
         this.shared = shared;
-        this.meters = meters;
+
         backlog = emptyPartOf("unsent bytes", shared.settings.totalBacklogBytes());
     }
 
@@ -36,13 +35,11 @@ public final class CoreLimits {
     public void onSessionOpened(int firm) {
         shared.sessions.take(firm);
         sessionsByFirm.incrementAndGet(firm);
-        meters.addSessions(1);
     }
 
     public void onSessionClosed(int firm) {
         shared.sessions.release(firm);
         sessionsByFirm.decrementAndGet(firm);
-        meters.addSessions(-1);
     }
 
     public void addBacklog(int firm, int bytes) {
@@ -66,7 +63,6 @@ public final class CoreLimits {
             for (int i = 0; i < count; i++) {
                 shared.sessions.release(firm);
             }
-            meters.addSessions(-count);
         });
         sessionsByFirm.clear();
     }

@@ -26,6 +26,11 @@ public final class Deadline {
     private long expiresNs;
     private boolean isShed;
 
+    /** For a question of the gateway's own. */
+    public static Deadline from(long nowNs) {
+        return new Deadline().stamp(nowNs, nowNs, false);
+    }
+
     /** The usual expiry of an order that came no earlier than that. */
     public static long expiryOfInput(long sinceNs) {
         return Math.min(sinceNs, Long.MAX_VALUE - LIFE_NS) + LIFE_NS;
@@ -78,7 +83,7 @@ public final class Deadline {
         return isShed && !kind.isUrgent() ? PAST : expiresNs;
     }
 
-    /** Whether its connection is too far behind. See {@link SocketQueue}. */
+    /** Whether its connection is too far behind.  */
     public boolean isShed() {
         return isShed;
     }

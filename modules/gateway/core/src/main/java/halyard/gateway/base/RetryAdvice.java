@@ -3,14 +3,14 @@ package halyard.gateway.base;
 import halyard.orders.RejectCause;
 
 /** How long one session is asked to wait after a reject. */
-public final class RetryAdvice {
+final class RetryAdvice {
     private static final int OVERLOAD_PAUSE_MS = 10;
     private static final long MAX_SHED_PAUSE_NS = 250_000_000;
 
     private long shedSinceNs;
     private long lastShedNs = Long.MIN_VALUE / 2;
 
-    public static int pauseMs(RejectCause cause, int rateWaitMs) {
+    static int pauseMs(RejectCause cause, int rateWaitMs) {
         return switch (cause) {
             case EPOCH_ENDED -> 1;
             case OVERLOAD -> OVERLOAD_PAUSE_MS;
@@ -21,7 +21,7 @@ public final class RetryAdvice {
     }
 
     /** The longer shedding goes on, the later the client is asked back, or its retries would keep the overload going. */
-    public int pauseMsAfterShedding(long nowNs) {
+    int pauseMsAfterShedding(long nowNs) {
         shedSinceNs = nowNs - lastShedNs > MAX_SHED_PAUSE_NS ? nowNs : shedSinceNs;
         lastShedNs = nowNs;
         long pauseMs = Math.min(MAX_SHED_PAUSE_NS, (nowNs - shedSinceNs) / 2) / 1_000_000;

@@ -7,9 +7,7 @@ import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.pool.PoolThread;
-import halyard.gateway.queries.RiskRequests;
 import halyard.gateway.reports.Cursor;
-import halyard.gateway.reports.Rewind;
 import halyard.gateway.session.Presence;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.SocketQueue;
@@ -89,7 +87,7 @@ final class Connection extends EncodingClient implements LinkHandler {
     }
 
     RiskFrames risk() {
-        return new RiskFrames(new RiskRequests(server.core, Objects.requireNonNull(session)), () -> link);
+        return new RiskFrames(Objects.requireNonNull(session).risk, () -> link);
     }
 
     Deadline stamp(Deadline deadline) {
@@ -155,7 +153,7 @@ final class Connection extends EncodingClient implements LinkHandler {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
             session.onInput(link.inputSinceNs());
-            session.timer.onInput(requests.isPoll() && !session.hasFeed());
+            session.timer.onInput(requests.isPoll() && !session.feed.isSubscribed());
             tellNewListings();
             requests.dispatch(session, this);
         }
@@ -253,7 +251,7 @@ final class Connection extends EncodingClient implements LinkHandler {
             return; // The logon's answer will have them.
         }
         untold.add(moved == null ? instruments : moved.newAmong(instruments));
-        if (session == null || session.hasFeed() || session.pendingQueries > 0) {
+        if (session == null || session.feed.isSubscribed() || session.queries.areUnderWay()) {
             tellNewListings();
         } else if (untold.size() == 1) {
             server.newListings.add(this);
@@ -277,7 +275,7 @@ final class Connection extends EncodingClient implements LinkHandler {
     @Override
     public void onEnded(EndCause cause, String reason) {
         if (cause == EndCause.BAD_CURSOR) {
-            Rewind.ofEach(logonCursors, server.core).forEach(rewind -> server.sessions.cut(link, rewind));
+            server.core.rewindsOf(logonCursors).forEach(rewind -> server.sessions.cut(link, rewind));
         }
         close(codeOf(cause), reason);
     }

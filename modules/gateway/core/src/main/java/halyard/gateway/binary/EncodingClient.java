@@ -2,11 +2,11 @@ package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.events.EventReader;
-import halyard.gateway.queries.Barriers;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.Client;
+import halyard.gateway.session.PassedBarrier;
 import halyard.gateway.session.Tenure;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
@@ -172,7 +172,7 @@ abstract class EncodingClient implements Client {
     }
 
     @Override
-    public void onBarrierPassed(long request, Barriers.Passed passed) {
+    public void onBarrierPassed(long request, PassedBarrier passed) {
         server.sessions.barrierPassed(link, request, passed);
     }
 }

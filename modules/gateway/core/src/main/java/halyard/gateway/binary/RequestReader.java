@@ -220,7 +220,7 @@ final class RequestReader {
             case OrderStatusRequestDecoder.TEMPLATE_ID -> {
                 var query = new OrderStatusRequestDecoder().wrapAndApplyHeader(frame, 0, header);
                 readId(query.limit(), action.clientId);
-                session.queryOrder(
+                session.queries.order(
                         query.request(),
                         query.account(),
                         query.instrument(),
@@ -229,11 +229,11 @@ final class RequestReader {
             }
             case OpenOrdersRequestDecoder.TEMPLATE_ID -> {
                 var query = new OpenOrdersRequestDecoder().wrapAndApplyHeader(frame, 0, header);
-                session.queryOpenOrders(
+                session.queries.openOrders(
                         query.request(), query.account(), query.instrument(), connection.stamp(deadline));
             }
             case SubscribeDecoder.TEMPLATE_ID -> subscribe(session, connection);
-            case UnsubscribeDecoder.TEMPLATE_ID -> session.unsubscribe();
+            case UnsubscribeDecoder.TEMPLATE_ID -> session.feed.unsubscribe();
             case StartFromDecoder.TEMPLATE_ID -> {
                 var start = new StartFromDecoder().wrapAndApplyHeader(frame, 0, header);
                 session.start.endDeferral(start.firstLogon());
@@ -254,7 +254,7 @@ final class RequestReader {
             case MassCancelDecoder.TEMPLATE_ID -> massCancel(session, connection);
             case CancelOnDisconnectDecoder.TEMPLATE_ID ->
                 closeFor(
-                        session.cancelOnDisconnect(new CancelOnDisconnectDecoder()
+                        session.tenure.cancelOnDisconnect(new CancelOnDisconnectDecoder()
                                 .wrapAndApplyHeader(frame, 0, header)
                                 .graceMs()),
                         connection);
@@ -385,8 +385,8 @@ final class RequestReader {
             cursors.add(new Cursor(cursor.shard(), cursor.position(), 0, cursor.era(), cursor.seen()));
         }
         int[] wanted = instruments.toIntArray();
-        if (!session.holdsNothing() || session.problemOfFeed(wanted, cursors) != null || !connection.leavesForFeed()) {
-            session.subscribe(subscribe.request(), wanted, cursors, subscribe.snapshot() == Bool.YES);
+        if (!session.holdsNothing() || session.feed.problemOf(wanted, cursors) != null || !connection.leavesForFeed()) {
+            session.feed.subscribe(subscribe.request(), wanted, cursors, subscribe.snapshot() == Bool.YES);
             connection.sendHeartbeat();
         }
     }

@@ -42,7 +42,7 @@ final class RiskFrames {
                 ? "the change must be 0 to " + (KINDS.length - 1)
                 : RequestReader.problemOfWideTag(attemptTag);
         if (problem != null) {
-            core.session().client.onInvalid(request, problem);
+            core.caller.invalid(request, problem);
             return;
         }
         var change = new RiskChange(

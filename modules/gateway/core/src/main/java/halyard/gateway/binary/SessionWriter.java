@@ -14,12 +14,13 @@ import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.RoleCode;
+import halyard.gateway.base.Position;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.directory.Login;
-import halyard.gateway.queries.Barriers;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.Rewind;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.PassedBarrier;
 import halyard.gateway.session.Session;
 import halyard.orders.AccountRanges;
 import halyard.orders.Sharding;
@@ -105,7 +106,7 @@ final class SessionWriter {
     void heartbeat(Link link, Session session, GatewayCore core, long silenceNs) {
         int heard = 0;
         for (int shard = 0; shard < venue.shardCount(); shard++) {
-            heard += session.reportPosition(shard) == Session.NO_POSITION ? 0 : 1;
+            heard += session.reports.position(shard) == Position.NONE ? 0 : 1;
         }
         int room = Frames.ROOM + heard * HeartbeatEncoder.ShardsEncoder.sbeBlockLength();
         var shards = heartbeat
@@ -114,15 +115,15 @@ final class SessionWriter {
                 .clockNs(loop.nanoTime())
                 .shardsCount(heard);
         for (int shard = 0; shard < venue.shardCount(); shard++) {
-            if (session.reportPosition(shard) != Session.NO_POSITION) {
+            if (session.reports.position(shard) != Position.NONE) {
                 shards.next()
                         .shard(shard)
-                        .reportPosition(session.reportPosition(shard))
-                        .reportNumber(session.reportNumber(shard))
-                        .feedPosition(session.feedPosition(shard))
+                        .reportPosition(session.reports.position(shard))
+                        .reportNumber(session.reports.number(shard))
+                        .feedPosition(session.feed.position(shard))
                         .reachable(Frames.bool(core.canReach(shard)))
                         .era(core.era(shard))
-                        .guarded(Frames.bool(session.isGuardedOn(shard)));
+                        .guarded(Frames.bool(session.tenure.isGuardedOn(shard)));
             }
         }
         link.commit(heartbeat.limit());
@@ -160,7 +161,7 @@ final class SessionWriter {
                 .limit());
     }
 
-    void barrierPassed(Link link, long request, Barriers.Passed passed) {
+    void barrierPassed(Link link, long request, PassedBarrier passed) {
         link.commit(new BarrierPassedEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
                 .request(request)

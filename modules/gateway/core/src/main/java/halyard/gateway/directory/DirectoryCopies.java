@@ -1,8 +1,9 @@
 package halyard.gateway.directory;
 
+import halyard.gateway.base.ByShard;
 import halyard.gateway.base.Context;
-import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.ReplicaRequests;
+import halyard.orders.Action;
 import halyard.orders.Definitions;
 import halyard.orders.Directory;
 import halyard.orders.DirectoryChange;
@@ -14,7 +15,6 @@ import halyard.venue.InvalidVenueException;
 import halyard.venue.Seed;
 import halyard.venue.Venue;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -42,11 +42,13 @@ public final class DirectoryCopies {
     /** Both only grow, so the journal goes on having all of the directory's first so many changes. */
     private record Agreement(Definitions journal, Directory directory, int changes) {}
 
+    public final Logins logins;
+    public final Instruments instruments;
+    public final ByShard<ShardRules> shards;
+
     private final @Nullable Agreement[] agreements;
     private final Context context;
-    private final Logins logins;
-    private final Shard[] shards;
-    private final List<KeyLeaseRenewal> renewals = new ArrayList<>();
+
     private Venue file;
     private Directory longest = new Directory();
 
@@ -60,11 +62,12 @@ public final class DirectoryCopies {
     private boolean mayDiffer = true;
     private boolean isFileRefused;
 
-    public DirectoryCopies(Context context, Logins logins, Shard[] shards) {
+    public DirectoryCopies(Context context, Logins logins, Instruments instruments, ByShard<ShardRules> shards) {
         this.context = context;
         this.logins = logins;
+        this.instruments = instruments;
         this.shards = shards;
-        agreements = new Agreement[shards.length];
+        agreements = new Agreement[shards.size()];
         file = context.venue();
         logins.revoke(file.revokedKeys());
     }
@@ -88,7 +91,9 @@ public final class DirectoryCopies {
         firstHeardNs = Math.min(firstHeardNs, context.clock().nowNs());
         copies().forEach(copy -> logins.revoke(copy.revocations()));
         longest = Directory.longestOf(copies());
-        logins.follow(longest, Arrays.stream(shards).mapToLong(Shard::era).sum());
+        logins.follow(
+                longest,
+                shards.stream().mapToLong(shard -> shard.replicas.era()).sum());
         mayDiffer = true;
     }
 
@@ -104,17 +109,24 @@ public final class DirectoryCopies {
 
     private boolean hasHeardAllWithin(long patienceNs) {
         boolean hasWaited = firstHeardNs != NEVER && context.clock().since(firstHeardNs) > patienceNs;
-        return Arrays.stream(shards).anyMatch(shard -> shard.rules.isOpen())
-                && Arrays.stream(shards)
-                        .allMatch(shard -> shard.rules.isOpen() || (shard.replicas.primary() == null && hasWaited));
+        return shards.stream().anyMatch(shard -> shard.isOpen())
+                && shards.stream().allMatch(shard -> shard.isOpen() || (shard.replicas.primary() == null && hasWaited));
     }
 
     /** Whether the shard has listed all that the directory gives it, and this gateway would have heard of more. */
-    public boolean knowsListingsOf(Shard shard) {
-        return shard.knowsRules()
+    public boolean knowsListingsOf(ShardRules shard) {
+        return shard.areCurrent()
                 && !hasJustPaused()
-                && shard.rules.isOpen()
-                && shard.rules.definitions.listingCount() >= longest.listingCountOn(shard.index);
+                && shard.isOpen()
+                && shard.definitions.listingCount() >= longest.listingCountOn(shard.index);
+    }
+
+    /** Also true for one that may have been listed while this gateway was not in touch with its shard. */
+    public boolean mayBeListed(int instrument) {
+        return instruments.has(instrument)
+                || (instrument >= 1
+                        && instrument <= Action.MAX_INSTRUMENT
+                        && !knowsListingsOf(shards.withInstrument(instrument)));
     }
 
     /** Also true if the firm may have been given it while this gateway was out of touch. */
@@ -128,16 +140,17 @@ public final class DirectoryCopies {
 
     public void work() {
         boolean hearsAny = false;
-        for (Shard shard : shards) {
-            hearsAny |= shard.knowsRules();
-            shard.streams.setHoldsReplays(logins.areStale());
+        for (int i = 0; i < shards.size(); i++) {
+            ShardRules shard = shards.get(i);
+            hearsAny |= shard.areCurrent();
+
             shard.replicas.setBarsLookups(logins.areStale());
         }
         if (isInTouch && !hearsAny) {
             logins.lease.end();
         }
         isInTouch = hearsAny;
-        renewKeyLease(context.clock().turnNs());
+
         if (context.uplink().isFirst) {
             informedNs = isInTouch ? context.clock().nowNs() : informedNs;
             logins.setStale(context.clock().since(informedNs) > TRUST_NS);
@@ -152,29 +165,19 @@ public final class DirectoryCopies {
         return context.clock().hasJustPaused(context.loop().nanoTime());
     }
 
-    private void renewKeyLease(long nowNs) {
-        if (!renewals.isEmpty()) {
-            renewals.removeIf(renewal -> renewal.settle(nowNs));
-        }
-        if (context.uplink().isFirst && shards[0].replicas.source() != null && logins.lease.claimRenewal(nowNs)) {
-            var renewal = new KeyLeaseRenewal(logins.lease, shards[0], nowNs);
-            renewals.add(renewal);
-            shards[0].queries.start(renewal);
-        }
-    }
-
     /** Returns whether any shard may still lack something. */
     private boolean carry() {
-        List<Shard> inTouch = Arrays.stream(shards).filter(Shard::knowsRules).toList();
+        List<ShardRules> inTouch =
+                shards.stream().filter(ShardRules::areCurrent).toList();
         // Shard 0's counts while it is away too, since it may be the only one with the latest changes.
         Directory source = Directory.longestOf(
-                Stream.concat(inTouch.stream(), Stream.of(shards[0])).map(shard -> shard.rules.directory()));
-        var fence = new DirectoryFence(Math.max(shards[0].era(), source.fencedEra()));
-        boolean hearsAll = inTouch.size() == shards.length && inTouch.stream().noneMatch(shard -> lacks(shard, fence));
+                Stream.concat(inTouch.stream(), Stream.of(shards.get(0))).map(shard -> shard.directory()));
+        var fence = new DirectoryFence(Math.max(shards.get(0).replicas.era(), source.fencedEra()));
+        boolean hearsAll = inTouch.size() == shards.size() && inTouch.stream().noneMatch(shard -> lacks(shard, fence));
         completed = hearsAll ? completed : null;
         boolean lacking = !hearsAll;
-        for (Shard shard : inTouch) {
-            var missing = new ArrayList<Setting>(shard.rules.directory().lacking(logins.revocations()));
+        for (ShardRules shard : inTouch) {
+            var missing = new ArrayList<Setting>(shard.directory().lacking(logins.revocations()));
             List<Setting> changes = missingFrom(shard, source);
             if (lacks(shard, fence) || (shard.index != 0 && !changes.isEmpty())) {
                 missing.add(fence);
@@ -190,34 +193,36 @@ public final class DirectoryCopies {
     }
 
     /** Comparing all listings holds up the worker's acks for a millisecond, and is asked for all the time while a shard is away. */
-    private List<Setting> missingFrom(Shard shard, Directory source) {
-        var agreement = new Agreement(shard.rules.definitions, source, source.number());
+    private List<Setting> missingFrom(ShardRules shard, Directory source) {
+        var agreement = new Agreement(shard.definitions, source, source.number());
         if (agreement.equals(agreements[shard.index])) {
             return List.of();
         }
-        List<Setting> missing = new Seed(file).missingFrom(shard.rules.definitions, shard.index, source);
+        List<Setting> missing = new Seed(file).missingFrom(shard.definitions, shard.index, source);
         agreements[shard.index] = missing.isEmpty() ? agreement : null;
         return missing;
     }
 
-    private static boolean lacks(Shard shard, DirectoryFence fence) {
-        return shard.index != 0 && shard.rules.definitions.admits(fence);
+    private static boolean lacks(ShardRules shard, DirectoryFence fence) {
+        return shard.index != 0 && shard.definitions.admits(fence);
     }
 
     /** See {@link DirectoryPlan#completing}. Of gateways whose files differ, shard 0 takes the first. */
     private List<DirectoryChange> completion() {
-        Directory copy = shards[0].rules.directory();
-        if (copy.isCompleteIn(shards[0].era()) || (isFileRefused && !copy.isInForce())) {
+        Directory copy = shards.get(0).directory();
+        if (copy.isCompleteIn(shards.get(0).replicas.era()) || (isFileRefused && !copy.isInForce())) {
             completed = null;
             return List.of();
         }
         try {
             if (completed == null || !completed.beginsWith(copy)) {
-                List<Definitions> journals = Arrays.stream(shards)
-                        .map(shard -> shard.rules.definitions)
-                        .toList();
+                List<Definitions> journals =
+                        shards.stream().map(shard -> shard.definitions).toList();
                 completed = DirectoryPlan.completing(
-                                file, journals, shard -> shards[shard].rules.lastRetiredInstrument(), shards[0].era())
+                                file,
+                                journals,
+                                shard -> shards.get(shard).lastRetiredInstrument(),
+                                shards.get(0).replicas.era())
                         .result();
             }
             return completed.changesAfter(copy.number());
@@ -228,7 +233,7 @@ public final class DirectoryCopies {
         }
     }
 
-    private void offer(Shard shard, List<Setting> missing) {
+    private void offer(ShardRules shard, List<Setting> missing) {
         ReplicaRequests primary = Objects.requireNonNull(shard.replicas.primary()).requests;
         if (!missing.isEmpty() && primary.backlog() <= context.settings().replicaBacklogBytes()) {
             primary.define(Setting.encode(missing.subList(0, Math.min(missing.size(), DEFINITIONS_AN_OFFER))));
@@ -236,6 +241,6 @@ public final class DirectoryCopies {
     }
 
     private Stream<Directory> copies() {
-        return Arrays.stream(shards).map(shard -> shard.rules.directory());
+        return shards.stream().map(shard -> shard.directory());
     }
 }

@@ -4,7 +4,7 @@ import halyard.orders.Directory;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** While it holds, the gateway has every key whose command has succeeded. All cores share it, on their loops' clock. */
-final class KeyLease {
+public final class KeyLease {
     private static final long RENEWAL_NS = Directory.KEY_LEASE_NS / 4;
 
     private final AtomicLong endNs = new AtomicLong(Long.MIN_VALUE);
@@ -14,8 +14,8 @@ final class KeyLease {
         return nowNs < endNs.get();
     }
 
-    /** True for one core, each time that a {@link KeyLeaseRenewal} is due. */
-    boolean claimRenewal(long nowNs) {
+    /** True for one core, each time that a renewal is due. */
+    public boolean claimRenewal(long nowNs) {
         long dueNs = renewalNs.get();
         return nowNs >= dueNs && renewalNs.compareAndSet(dueNs, nowNs + RENEWAL_NS);
     }
@@ -24,7 +24,7 @@ final class KeyLease {
         endNs.set(Long.MIN_VALUE);
     }
 
-    void renewFrom(long askedNs) {
+    public void renewFrom(long askedNs) {
         endNs.accumulateAndGet(askedNs + Directory.KEY_LEASE_NS, Math::max);
     }
 }

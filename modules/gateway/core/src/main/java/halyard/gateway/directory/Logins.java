@@ -28,7 +28,7 @@ public final class Logins {
     private final AtomicInteger version = new AtomicInteger();
     private final Map<Integer, Integer> lostKeysByFirm = new ConcurrentHashMap<>();
 
-    final KeyLease lease = new KeyLease();
+    public final KeyLease lease = new KeyLease();
     private volatile Keys keys = new Keys(0, 0, Map.of(), Map.of());
 
     private volatile boolean areStale;

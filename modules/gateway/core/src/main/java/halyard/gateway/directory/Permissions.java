@@ -1,31 +1,31 @@
 package halyard.gateway.directory;
 
-import halyard.gateway.session.GatewayCore;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
+import halyard.gateway.base.Caller;
 import halyard.orders.Action;
 import halyard.orders.Directory;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.venue.Firm;
-import org.jspecify.annotations.Nullable;
 
 /** Which accounts and instruments one session may name. A request that isn't admitted has been answered. */
 public final class Permissions {
     public static final String NOT_LISTED = "there is no such instrument";
     private static final String NOT_OWNED = "the account is not the firm's";
 
-    private final GatewayCore core;
-    private final Session session;
+    public final Login login;
+
+    private final DirectoryCopies directory;
+    private final Caller caller;
     private final Firm firm;
     /** Every copy of the directory that has come this far gives the firm the login's accounts. */
     private final int loginNumber;
 
-    public Permissions(GatewayCore core, Session session, Firm firm) {
-        this.core = core;
-        this.session = session;
-        this.firm = firm;
-        loginNumber = core.logins().number();
+    public Permissions(DirectoryCopies directory, Caller caller, Login login) {
+        this.directory = directory;
+        this.caller = caller;
+        this.login = login;
+        firm = login.firm();
+        loginNumber = directory.logins.number();
     }
 
     public boolean admitAction(long request, Action action) {
@@ -33,10 +33,10 @@ public final class Permissions {
             return false;
         }
         // Its mass cancels go by its own copy, so they would miss an order on an account that the copy lacks.
-        Shard shard = core.shardOf(action.instrument);
-        Directory copy = shard.rules.directory();
+        ShardRules shard = directory.shards.withInstrument(action.instrument);
+        Directory copy = shard.directory();
         if (copy.number() < loginNumber && !copy.accountsOf(firm.id()).contains(action.account)) {
-            session.reject(request, shard.replicas.absenceCause(), null);
+            caller.reject(request, shard.replicas.absenceCause(), null);
             return false;
         }
         return true;
@@ -50,43 +50,39 @@ public final class Permissions {
 
     /** For a query of the firm's orders. */
     public boolean admitReading(long request) {
-        return admitUnless(session.login.barToReading(), request);
+        return caller.admitUnless(request, login.barToReading());
     }
 
     public boolean admitAccount(long request, int account) {
         if (firm.owns(account)) {
             return true;
         }
-        if (core.belongsTo(firm, account)) {
-            session.reject(request, RejectCause.UNREACHABLE, null);
+        if (directory.mayBeOf(firm, account)) {
+            caller.reject(request, RejectCause.UNREACHABLE, null);
         } else {
-            session.client.onInvalid(request, NOT_OWNED);
+            caller.invalid(request, NOT_OWNED);
         }
         return false;
     }
 
     public boolean admitInstrument(long request, int instrument) {
-        if (core.isListed(instrument)) {
+        if (directory.instruments.has(instrument)) {
             return true;
         }
-        if (core.mayBeListed(instrument)) {
-            session.reject(request, core.shardOf(instrument).replicas.absenceCause(), null);
+        if (directory.mayBeListed(instrument)) {
+            caller.reject(
+                    request,
+                    directory.shards.withInstrument(instrument).replicas.absenceCause(),
+                    null);
         } else {
-            session.client.onInvalid(request, NOT_LISTED);
+            caller.invalid(request, NOT_LISTED);
         }
         return false;
     }
 
     public boolean admitMassCancel(long request, MassCancel cancel) {
-        return admitUnless(session.login.barToTrading(), request)
+        return caller.admitUnless(request, login.barToTrading())
                 && (!cancel.scope().targetsAnAccount() || admitAccount(request, cancel.target()))
                 && (cancel.instrument() == 0 || admitInstrument(request, cancel.instrument()));
-    }
-
-    private boolean admitUnless(@Nullable String bar, long request) {
-        if (bar != null) {
-            session.client.onInvalid(request, bar);
-        }
-        return bar == null;
     }
 }

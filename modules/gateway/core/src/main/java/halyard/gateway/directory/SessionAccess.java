@@ -1,11 +1,11 @@
 package halyard.gateway.directory;
 
-import halyard.gateway.session.GatewayCore;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /** Says which of a session's waiting requests may have come with a key that has ended since. Those are never sent. */
 public final class SessionAccess {
-    private final GatewayCore core;
+    private final Logins logins;
     private final Login login;
 
     /** By shard. Only a session that a firm's keys share outlives one of them. */
@@ -15,19 +15,19 @@ public final class SessionAccess {
     private int checkedVersion;
     private boolean hasEnded;
 
-    public SessionAccess(GatewayCore core, Login login) {
-        this.core = core;
+    public SessionAccess(Logins logins, Login login, int shardCount) {
+        this.logins = logins;
         this.login = login;
-        firstTrustedTurns = new long[core.shards.length];
+        firstTrustedTurns = new long[shardCount];
         knownLosses = losses();
     }
 
     /** For a session that goes on after a change of the logins. */
-    public void review() {
+    public void review(IntToLongFunction nextTurnByShard) {
         int losses = losses();
         if (losses != knownLosses && login.keyDigest().isEmpty()) {
             knownLosses = losses;
-            Arrays.setAll(firstTrustedTurns, shard -> core.shards[shard].sessionOrderQueue.nextTurn());
+            Arrays.setAll(firstTrustedTurns, nextTurnByShard);
         }
     }
 
@@ -37,16 +37,16 @@ public final class SessionAccess {
     }
 
     public boolean hasEnded() {
-        int version = core.logins().version();
+        int version = logins.version();
         if (version != checkedVersion) {
             checkedVersion = version;
-            Login now = core.logins().renew(login);
+            Login now = logins.renew(login);
             hasEnded |= now == null || !now.role().trades();
         }
         return hasEnded;
     }
 
     private int losses() {
-        return core.logins().keysLostBy(login.firm().id());
+        return logins.keysLostBy(login.firm().id());
     }
 }

@@ -1,11 +1,10 @@
 package halyard.gateway.directory;
 
 import halyard.gateway.base.Context;
-import halyard.gateway.session.Session;
+import halyard.gateway.uplink.Replicas;
 import halyard.orders.Definitions;
 import halyard.orders.Directory;
 import halyard.orders.MalformedDataException;
-import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.orders.StatusChange;
@@ -18,20 +17,25 @@ public final class ShardRules {
     private static final long UNKNOWN = -1;
 
     public final Definitions definitions = new Definitions();
+    public final Replicas replicas;
+    public final int index;
 
     private final Context context;
-    private final int shard;
+    private final Instruments instruments;
     private final Int2IntHashMap ratesByFirm = new Int2IntHashMap(0);
     private long position = UNKNOWN;
     private int lastRetiredInstrument;
 
-    public ShardRules(Context context, int shard) {
+    public ShardRules(Context context, Instruments instruments, Replicas replicas) {
         this.context = context;
-        this.shard = shard;
+        this.instruments = instruments;
+        this.replicas = replicas;
+        index = replicas.shard;
     }
 
-    public boolean isKnown() {
-        return position != UNKNOWN;
+    /** Whether this gateway would have heard of a definition that is not brand new. */
+    public boolean areCurrent() {
+        return position != UNKNOWN && replicas.isCurrent();
     }
 
     /** Whether the shard has the directory, and its first listings. */
@@ -54,14 +58,9 @@ public final class ShardRules {
                 : StatusChange.isPublic(setting);
     }
 
-    /** Counts a new order against the session's rate limit. If it doesn't pass, the session knows how long to wait. */
-    public boolean passes(Session session) {
-        int perSecond = ratesByFirm.isEmpty() ? 0 : ratesByFirm.get(SessionKey.firm(session.key));
-        if (perSecond == 0) {
-            return true;
-        }
-        session.rateWaitMs = context.rates().take(session.key, perSecond);
-        return session.rateWaitMs == 0;
+    /** The new orders a second that each of the firm's sessions may send, or 0 for any number. */
+    public int rateOf(int firm) {
+        return ratesByFirm.isEmpty() ? 0 : ratesByFirm.get(firm);
     }
 
     /** Throws {@link MalformedDataException} before it acts. A replica that lags is not believed about rates. */
@@ -75,7 +74,7 @@ public final class ShardRules {
                 definitions.add(definition);
             }
         }
-        context.instruments().list(listed);
+        instruments.list(listed);
         if (truePosition < Math.max(0, position)) {
             return;
         }
@@ -90,7 +89,7 @@ public final class ShardRules {
     }
 
     private Instrument instrumentOf(Setting.Listing listing) {
-        if (Sharding.shardOf(listing.instrument(), context.venue().shardCount()) != shard) {
+        if (Sharding.shardOf(listing.instrument(), context.venue().shardCount()) != index) {
             throw new MalformedDataException("a listing is of another shard");
         }
         try {

@@ -34,7 +34,7 @@ public final class FeedHub {
         this.settings = settings;
         this.shardCount = shardCount;
         logs = new AtomicReferenceArray<>(shardCount);
-        trades = new TradeBoard(shardCount, this::wake);
+        trades = new TradeBoard(shardCount, settings.ofTrades(), this::wake);
     }
 
     /** Starts the keeper's thread, unless that has been done. */

@@ -16,14 +16,6 @@ public final class FeedLog {
     /** Live readers are within a few of the newest. */
     private static final int CHUNKS_WITH_ENCODINGS = 16;
 
-    /**
-     * The end of what readers may read.
-     *
-     * @param position all up to here is in the log
-     * @param definitions how many of the shard's a reader must have heard, to know every instrument that it meets
-     */
-    record Head(LogChunk chunk, int count, long position, int definitions) {}
-
     final int era;
     final Queue<ShardImage.Request> snapshotRequests = new ConcurrentLinkedQueue<>();
 
@@ -36,7 +28,7 @@ public final class FeedLog {
     private long closedBytes;
 
     private volatile LogChunk oldest;
-    private volatile Head head;
+    private volatile LogHead head;
     private volatile boolean isClosed;
 
     FeedLog(FeedSettings settings, int shardCount, int era, long position, int definitions) {
@@ -46,7 +38,7 @@ public final class FeedLog {
         lastPosition = position;
         newest = newChunk(0);
         oldest = newest;
-        head = new Head(newest, 0, position, definitions);
+        head = new LogHead(newest, 0, position, definitions);
     }
 
     /** Whether it has all that comes after a position, or will have. */
@@ -55,10 +47,10 @@ public final class FeedLog {
     }
 
     public long position() {
-        return head.position;
+        return head.position();
     }
 
-    Head head() {
+    LogHead head() {
         return head;
     }
 
@@ -69,7 +61,7 @@ public final class FeedLog {
     /** The last chunk from which a reader at the position misses nothing, or null if that has been dropped. */
     @Nullable
     LogChunk chunkAfter(long position) {
-        LogChunk last = head.chunk;
+        LogChunk last = head.chunk();
         if (position >= last.startPosition) {
             return last;
         }
@@ -92,16 +84,18 @@ public final class FeedLog {
 
     /** They are true between the latest position and the next. */
     void appendIdle(Sequences idle) {
-        withRoomFor(1).add(LogChunk.FOR_ALL, Math.max(lastPosition, head.position) + 1, idle);
+        withRoomFor(1).add(LogChunk.FOR_ALL, Math.max(lastPosition, head.position()) + 1, idle);
     }
 
     /** Returns whether there is anything new. */
     boolean publish(long position, int definitions) {
-        Head before = head;
-        if (before.position >= position && before.count == newest.count && before.chunk.equals(newest)) {
+        LogHead before = head;
+        if (before.position() >= position
+                && before.count() == newest.count
+                && before.chunk().equals(newest)) {
             return false;
         }
-        head = new Head(newest, newest.count, Math.max(position, before.position), definitions);
+        head = new LogHead(newest, newest.count, Math.max(position, before.position()), definitions);
         while (closedBytes + newest.bytes() > settings.logBytes() && !oldest.equals(newest)) {
             LogChunk dropped = oldest;
             oldest = Objects.requireNonNull(dropped.next);
@@ -114,7 +108,7 @@ public final class FeedLog {
 
     /** Whether all that was appended is of whole, published positions. */
     boolean isBetweenGroups() {
-        return lastPosition <= head.position;
+        return lastPosition <= head.position();
     }
 
     void close() {

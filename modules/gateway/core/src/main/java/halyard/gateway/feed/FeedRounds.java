@@ -1,7 +1,7 @@
 package halyard.gateway.feed;
 
+import halyard.gateway.reports.ShardReports;
 import halyard.gateway.reports.Streams;
-import halyard.gateway.session.Shard;
 import halyard.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -23,21 +23,21 @@ public final class FeedRounds {
     private static final int WORDS_A_TURN = 48 << 10;
 
     /** A subscription's readers. They are visited together, so that they share a write. */
-    public static final class Subscriber {
+    static final class Readers {
         private final @Nullable LogReader[] byShard;
         private boolean isInRound;
         private boolean isBehind;
 
-        public Subscriber(int shardCount) {
+        Readers(int shardCount) {
             byShard = new LogReader[shardCount];
         }
     }
 
     private final Loop loop;
     private final Visit visit = new Visit();
-    private final ArrayDeque<Subscriber> round = new ArrayDeque<>();
+    private final ArrayDeque<Readers> round = new ArrayDeque<>();
     /** They get what the rounds leave of each turn. */
-    private final ArrayDeque<Subscriber> behind = new ArrayDeque<>();
+    private final ArrayDeque<Readers> behind = new ArrayDeque<>();
 
     private @Nullable FeedHub hub;
     private int subscriptions;
@@ -63,7 +63,7 @@ public final class FeedRounds {
         });
     }
 
-    public void countSubscriptions(int change) {
+    void countSubscriptions(int change) {
         subscriptions += change;
         if (hub != null) {
             hub.countSubscriptions(change);
@@ -71,25 +71,26 @@ public final class FeedRounds {
     }
 
     /** Null unless the node has one of the history that this thread reads. */
-    public @Nullable FeedLog logOf(Shard shard) {
+    @Nullable
+    FeedLog logOf(ShardReports shard) {
         FeedLog log = hub == null ? null : hub.logOf(shard.index);
         return log != null && !log.isClosed() && shard.streams.isStarted() && log.era == shard.era() ? log : null;
     }
 
-    public void add(Subscriber subscriber, int shard, LogReader reader) {
-        subscriber.byShard[shard] = reader;
-        if (!subscriber.isInRound) {
-            subscriber.isInRound = true;
-            round.add(subscriber);
+    void add(Readers readers, int shard, LogReader reader) {
+        readers.byShard[shard] = reader;
+        if (!readers.isInRound) {
+            readers.isInRound = true;
+            round.add(readers);
         }
-        queue(subscriber);
+        queue(readers);
         Objects.requireNonNull(hub).wake();
     }
 
     /** For a core that starts anew. */
     public void clear() {
         round.stream()
-                .flatMap(subscriber -> Arrays.stream(subscriber.byShard))
+                .flatMap(readers -> Arrays.stream(readers.byShard))
                 .filter(Objects::nonNull)
                 .forEach(LogReader::end);
         countSubscriptions(-subscriptions);
@@ -135,12 +136,12 @@ public final class FeedRounds {
         for (int writeLimit = writesInRound + WRITES_A_TURN;
                 leftInRound > 0 && writesInRound < writeLimit && visit.words < wordLimit;
                 leftInRound--) {
-            Subscriber subscriber = round.remove();
+            Readers readers = round.remove();
             long messages = visit.messages;
-            if (subscriber.isBehind || serve(subscriber)) {
-                round.add(subscriber);
+            if (readers.isBehind || serve(readers)) {
+                round.add(readers);
             } else {
-                subscriber.isInRound = false;
+                readers.isInRound = false;
             }
             writesInRound += visit.messages > messages ? 1 : 0;
         }
@@ -149,31 +150,31 @@ public final class FeedRounds {
     private void serveThoseBehind() {
         long wordLimit = visit.words + WORDS_A_TURN;
         for (int left = Math.min(behind.size(), WRITES_A_TURN); left > 0 && visit.words < wordLimit; left--) {
-            Subscriber subscriber = behind.remove();
-            subscriber.isBehind = false;
-            serve(subscriber);
+            Readers readers = behind.remove();
+            readers.isBehind = false;
+            serve(readers);
         }
     }
 
     /** Returns whether it still reads any log. */
-    private boolean serve(Subscriber subscriber) {
+    private boolean serve(Readers readers) {
         boolean reads = false;
         visit.backlog = Visit.UNKNOWN;
-        for (LogReader reader : subscriber.byShard) {
+        for (LogReader reader : readers.byShard) {
             LogReader.Progress progress = reader == null ? LogReader.Progress.ENDED : reader.visit(visit);
             reads |= progress != LogReader.Progress.ENDED;
             someoneWaits |= progress == LogReader.Progress.WAITING;
             if (progress == LogReader.Progress.BEHIND) {
-                queue(subscriber);
+                queue(readers);
             }
         }
         return reads;
     }
 
-    private void queue(Subscriber subscriber) {
-        if (!subscriber.isBehind) {
-            subscriber.isBehind = true;
-            behind.add(subscriber);
+    private void queue(Readers readers) {
+        if (!readers.isBehind) {
+            readers.isBehind = true;
+            behind.add(readers);
         }
     }
 }

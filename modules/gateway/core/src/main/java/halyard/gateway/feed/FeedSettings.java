@@ -1,5 +1,7 @@
 package halyard.gateway.feed;
 
+import halyard.gateway.trades.TradeBoard;
+
 /**
  * The limits of a node's {@link FeedHub}.
  *
@@ -19,9 +21,8 @@ public record FeedSettings(
     private static final int BYTES_A_CANDLE = 96;
     private static final int BYTES_A_TRADE = 128;
 
-    /** How many of a shard's latest trades are held for viewers, beyond those that each instrument always keeps. */
-    public long freshTrades() {
-        return logBytes / BYTES_A_TRADE;
+    TradeBoard.Limits ofTrades() {
+        return new TradeBoard.Limits(logBytes / BYTES_A_TRADE, candles, lookBackPositions);
     }
 
     /** It takes at most a quarter of the heap. */

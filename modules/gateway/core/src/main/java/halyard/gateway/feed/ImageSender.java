@@ -1,7 +1,6 @@
 package halyard.gateway.feed;
 
 import halyard.gateway.queries.ViewPart;
-import halyard.gateway.session.Client;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.OpenOrder;
 import halyard.orders.Side;
@@ -21,12 +20,12 @@ final class ImageSender {
         this.era = era;
     }
 
-    FeedLog.Head head() {
+    LogHead head() {
         return image.head();
     }
 
     /** Returns whether that was the last. */
-    boolean sendPart(Client client, ViewPart part) {
+    boolean sendPart(FeedListener client, ViewPart part) {
         if (!hasBegun) {
             sendSequences(client, part);
             SnapshotStatuses.send(
@@ -53,7 +52,7 @@ final class ImageSender {
         return book == image.books().size();
     }
 
-    private void sendSequences(Client client, ViewPart part) {
+    private void sendSequences(FeedListener client, ViewPart part) {
         part.clear();
         for (ShardImage.Book copy : image.books()) {
             if (part.sequences.isFull()) {
@@ -77,7 +76,7 @@ final class ImageSender {
         order.side = (words[at + PublicBook.PRIORITY_AND_SIDE] & 1) == 0 ? Side.BUY : Side.SELL;
     }
 
-    private void send(Client client, ViewPart part, boolean last) {
+    private void send(FeedListener client, ViewPart part, boolean last) {
         part.shard = shard;
         part.position = head().position();
         part.era = era;

@@ -1,9 +1,9 @@
 package halyard.gateway.feed;
 
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.Position;
 import halyard.gateway.queries.Sequences;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
+import halyard.gateway.reports.ShardReports;
 import halyard.orders.FeedNotice;
 import halyard.orders.StatusChange;
 import java.util.BitSet;
@@ -15,9 +15,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One subscriber's place in a {@link FeedLog}. Live, behind or stalled, it is served by the same visits. */
-public final class LogReader {
+final class LogReader {
     /** In place of a position: the subscriber has yet to get its snapshot. */
-    public static final long BEFORE_SNAPSHOT = Session.NO_POSITION;
+    static final long BEFORE_SNAPSHOT = Position.NONE;
 
     /** The log holds what it lacks, so little need wait in its socket's queue. */
     private static final int MAX_BACKLOG = 32 << 10;
@@ -40,8 +40,8 @@ public final class LogReader {
         ENDED
     }
 
-    private final Session session;
-    private final Shard shard;
+    private final Subscriber subscriber;
+    private final ShardReports shard;
     private final FeedLog log;
     private final Selection wanted;
     private final LongConsumer onOutside;
@@ -60,29 +60,34 @@ public final class LogReader {
     private boolean ended;
 
     /** If the log can't serve it, it ends, and {@code onOutside} hears from where the replicas must. */
-    public LogReader(Session session, Shard shard, FeedLog log, int @Nullable [] instruments, LongConsumer onOutside) {
-        this.session = session;
+    LogReader(
+            Subscriber subscriber,
+            ShardReports shard,
+            FeedLog log,
+            int @Nullable [] instruments,
+            LongConsumer onOutside) {
+        this.subscriber = subscriber;
         this.shard = shard;
         this.log = log;
         this.onOutside = onOutside;
         wanted = new Selection(instruments);
     }
 
-    public void startAfter(long sentPosition) {
+    void startAfter(long sentPosition) {
         position = sentPosition;
         chunk = log.chunkAfter(position);
     }
 
-    public void startWithSnapshot(long freshPosition) {
+    void startWithSnapshot(long freshPosition) {
         image = new CompletableFuture<>();
         log.snapshotRequests.add(new ShardImage.Request(wanted, freshPosition, image));
     }
 
-    public long position() {
+    long position() {
         return position;
     }
 
-    public void end() {
+    void end() {
         ended = true;
         chunk = null;
         releaseImage();
@@ -95,7 +100,7 @@ public final class LogReader {
         visit.hasSent = false;
         Progress progress = image == null ? readLog(visit) : sendSnapshot(image, visit);
         if (visit.hasSent) {
-            session.timer.onOutput();
+            subscriber.onOutput().run();
         }
         return ended ? Progress.ENDED : progress;
     }
@@ -118,7 +123,7 @@ public final class LogReader {
         }
         sentPartNs = visit.nowNs;
         visit.count(WORDS_A_SNAPSHOT_PART);
-        if (sending.sendPart(session.client, visit.part) && !ended) {
+        if (sending.sendPart(subscriber.client(), visit.part) && !ended) {
             chunk = sending.head().chunk();
             entry = sending.head().count();
             position = sending.head().position();
@@ -128,7 +133,7 @@ public final class LogReader {
     }
 
     private Progress readLog(Visit visit) {
-        FeedLog.Head head = log.head();
+        LogHead head = log.head();
         boolean isReady = isReadyFor(head, visit);
         for (long limit = visit.words + WORDS_A_VISIT; visit.words < limit && !ended; ) {
             LogChunk reading = chunk;
@@ -174,11 +179,11 @@ public final class LogReader {
         }
         lastSentPosition = from.position(index);
         if (news instanceof StatusChange change) {
-            session.client.onStatusChange(change);
+            subscriber.client().onStatusChange(change);
         } else if (news instanceof FeedNotice notice) {
-            session.client.onFeedNotice(notice);
+            subscriber.client().onFeedNotice(notice);
         } else {
-            session.client.onFeedUpdate(from.update(index, visit.update));
+            subscriber.client().onFeedUpdate(from.update(index, visit.update));
         }
         visit.count(news == null ? visit.update.wordCount() : WORDS_A_CHUNK);
     }
@@ -193,14 +198,14 @@ public final class LogReader {
         }
         visit.words += all.size();
         if (own.size() > 0) {
-            session.client.onFeedHeartbeat(own);
+            subscriber.client().onFeedHeartbeat(own);
             visit.count(own.size());
         }
     }
 
-    private boolean isReadyFor(FeedLog.Head head, Visit visit) {
+    private boolean isReadyFor(LogHead head, Visit visit) {
         if (visit.backlog == Visit.UNKNOWN) {
-            visit.backlog = session.client.backlog();
+            visit.backlog = subscriber.caller().outflow.backlog();
         }
         return visit.backlog <= MAX_BACKLOG && shard.rules.definitions.all().size() >= head.definitions();
     }
@@ -210,11 +215,16 @@ public final class LogReader {
         if (lastSentPosition <= position) {
             onOutside.accept(position);
         } else if (log.isClosed()) {
-            session.end(EndCause.UNAVAILABLE, "this node has started its feed anew; resume from the cursors");
+            subscriber
+                    .caller()
+                    .end(EndCause.UNAVAILABLE, "this node has started its feed anew; resume from the cursors");
         } else {
             // The replicas could only send the whole position again.
-            session.end(
-                    EndCause.TOO_SLOW, "the client fell too far behind inside one position; resume from its cursors");
+            subscriber
+                    .caller()
+                    .end(
+                            EndCause.TOO_SLOW,
+                            "the client fell too far behind inside one position; resume from its cursors");
         }
         return Progress.ENDED;
     }

@@ -7,6 +7,7 @@ import halyard.gateway.trades.Renderings;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MarketPhase;
+import halyard.orders.Sharding;
 import halyard.orders.Side;
 import halyard.orders.StatusChange;
 import halyard.runtime.Loop;
@@ -154,8 +155,13 @@ public final class ShardFeed {
         return log != null && !log.snapshotRequests.isEmpty();
     }
 
-    /** Gives a watched book a new edition, if it has changed. */
-    void edit(WatchedBooks.Watched watched) {
+    /** Gives each watched book a new edition, if it has changed. */
+    public static void edit(WatchedBooks books, List<ShardFeed> shards) {
+        books.edit(watched ->
+                shards.get(Sharding.shardOf(watched.instrument, shards.size())).edit(watched));
+    }
+
+    private void edit(WatchedBooks.Watched watched) {
         Entry entry = log == null ? null : entryOf(watched.instrument);
         BookEdition last = watched.edition;
         int levels = watched.levels();

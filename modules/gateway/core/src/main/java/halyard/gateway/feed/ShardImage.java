@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Some of a shard's books, copied at one place in its log for a snapshot. */
-record ShardImage(FeedLog.Head head, List<Book> books, Lease lease) {
+record ShardImage(LogHead head, List<Book> books, Lease lease) {
     /** Its orders are as {@link PublicBook} keeps them. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Book(InstrumentStatus status, long sequence, long[] orders) {}

@@ -1,9 +1,8 @@
 package halyard.gateway.feed;
 
-import halyard.orders.Sharding;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The books that people watch. The keeper makes an edition of each that has changed, at every tick. Safe from any thread. */
@@ -57,9 +56,9 @@ public final class WatchedBooks {
     }
 
     /** For the keeper. */
-    public void edit(List<ShardFeed> shards) {
+    void edit(Consumer<Watched> editor) {
         for (Watched watched : byInstrument.values()) {
-            shards.get(Sharding.shardOf(watched.instrument, shards.size())).edit(watched);
+            editor.accept(watched);
             if (watched.levels == 0) {
                 forgetIfUnwatched(watched);
             }

@@ -4,12 +4,12 @@ import halyard.events.EventReader;
 import halyard.gateway.base.Context;
 import halyard.gateway.reports.Reader;
 import halyard.gateway.reports.Streams;
-import halyard.gateway.session.NamedSessions;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.RepeatedGroup;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ public final class Acks {
     private final Context context;
     private final Shard parts;
     private final int shard;
-    private final NamedSessions sessions;
+    private final IntPredicate sessions;
     private final Dispatch dispatch;
     private final AttemptTable table;
     /** The numbers of attempts that get a copy of the group now being read. */
@@ -31,7 +31,7 @@ public final class Acks {
 
     private final RepeatedGroup copy = new RepeatedGroup();
 
-    public Acks(Context context, Shard parts, Dispatch dispatch, NamedSessions sessions) {
+    public Acks(Context context, Shard parts, Dispatch dispatch, IntPredicate sessions) {
         this.context = context;
         this.parts = parts;
         shard = parts.index;
@@ -53,7 +53,7 @@ public final class Acks {
 
     /** Hears each step, fill and cut of the live stream, which lies in the buffer from {@code start}. */
     public void onEvent(EventReader event, DirectBuffer buffer, int start, Streams streams) {
-        if (event.beginsAnswer() && sessions.has(event.action.session)) {
+        if (event.beginsAnswer() && sessions.test(event.action.session)) {
             settle(event, streams);
         }
         if (!awaitingCopy.isEmpty()
@@ -124,8 +124,8 @@ public final class Acks {
     }
 
     private void noteStart(@Nullable Attempt maker, EventReader event) {
-        if (maker != null && parts.cursors.starts.areAwaitedBy(maker.owner())) {
-            parts.cursors.starts.onOwnRequest(maker.owner(), maker.turn, event.position);
+        if (maker != null) {
+            maker.owner().reports.recipient.onOwnRequest(shard, maker.turn, event.position);
         }
     }
 
@@ -147,7 +147,7 @@ public final class Acks {
     }
 
     private void forgetAcked(Attempt attempt) {
-        context.meters().onAck(context.loop().recentNanoTime() - attempt.receivedNs);
+        attempt.owner().caller.meters.onAck(context.loop().recentNanoTime() - attempt.receivedNs);
         dispatch.forget(attempt);
     }
 }

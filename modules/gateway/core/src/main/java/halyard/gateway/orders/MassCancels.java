@@ -87,7 +87,7 @@ public final class MassCancels {
     }
 
     private final Context context;
-    private final Shard owner;
+
     private final int shard;
     private final Replicas replicas;
     private final Router router;
@@ -101,7 +101,7 @@ public final class MassCancels {
 
     public MassCancels(Context context, Shard owner) {
         this.context = context;
-        this.owner = owner;
+
         shard = owner.index;
         replicas = owner.replicas;
         router = owner.router;
@@ -198,7 +198,7 @@ public final class MassCancels {
         for (Part part : parts) {
             if (part.isFor(startedStandIn)) {
                 part.started = true;
-                owner.cursors.starts.onOwnRequest(part.session(), part.turn, position);
+                part.session().reports.recipient.onOwnRequest(shard, part.turn, position);
                 sessionOrderQueue.remove(part);
             }
         }

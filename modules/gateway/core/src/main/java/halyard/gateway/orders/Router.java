@@ -1,9 +1,9 @@
 package halyard.gateway.orders;
 
+import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.ShardRules;
-import halyard.gateway.session.ChainRoots;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.ReplicaLink;
@@ -78,7 +78,7 @@ public final class Router {
         long nowNs = context.loop().recentNanoTime();
         long expiresNs = deadline.expiryOf(action.kind);
         boolean urgent = action.kind.isUrgent();
-        boolean withinRate = urgent || rules.passes(session);
+        boolean withinRate = urgent || passesRateLimit(session);
         long awaitedLoans = withinRate ? 0 : context.rates().loansToAwait(session.key);
         RejectCause bar = session.tenure.barTo(action.kind);
         boolean admitted = bar == null
@@ -101,7 +101,7 @@ public final class Router {
         attempt.request = request;
         attempt.naming = naming;
         attempt.resubmission = resubmission;
-        attempt.graceMs = session.graceMs;
+        attempt.graceMs = session.tenure.graceMs();
         attempt.hasLoan =
                 resubmission && withinRate && !urgent && context.rates().lend(session.key);
         attempt.awaitedLoans = awaitedLoans;
@@ -179,7 +179,7 @@ public final class Router {
             awaitFirstSending(attempt);
         } else if (attempt != null) {
             if (attempt.owner().isOpen()) {
-                attempt.owner().client.onInvalid(attempt.request, ChainRoots.AMBIGUOUS);
+                attempt.owner().client.onInvalid(attempt.request, Caller.AMBIGUOUS);
             }
             dispatch.forget(attempt);
         }
@@ -320,6 +320,16 @@ public final class Router {
                 && sessionOrderQueue.blocks(attempt.action.session, attempt.turn);
     }
 
+    /** Counts a new order against the session's rate limit. If it doesn't pass, the session knows how long to wait. */
+    private boolean passesRateLimit(Session session) {
+        int perSecond = rules.rateOf(session.firmId());
+        if (perSecond == 0) {
+            return true;
+        }
+        session.caller.rateWaitMs = context.rates().take(session.key, perSecond);
+        return session.caller.rateWaitMs == 0;
+    }
+
     private void hold(Attempt attempt) {
         attempt.state = Attempt.State.IN_LINE;
         sessionOrderQueue.add(attempt);
@@ -352,7 +362,7 @@ public final class Router {
                 return false;
             }
             attempt.awaitedLoans = 0;
-            if (!rules.passes(attempt.owner())) {
+            if (!passesRateLimit(attempt.owner())) {
                 rejects.reject(attempt, RejectCause.RATE_LIMIT);
                 return true;
             }

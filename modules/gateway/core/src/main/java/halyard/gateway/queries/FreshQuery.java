@@ -1,26 +1,25 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
+import halyard.gateway.base.Caller;
 import halyard.gateway.uplink.ReplicaRequests;
 import halyard.gateway.uplink.Replicas;
 import halyard.orders.RejectCause;
 
 /** Asks for the position that an answer must reach, so as to reflect all that was acked before now. */
-final class FreshQuery extends Query {
-    private final Session session;
+public final class FreshQuery extends Query {
+    private final Caller caller;
     private final Replicas replicas;
     private final Freshness listener;
 
-    private FreshQuery(Session session, Replicas replicas, Freshness listener) {
-        this.session = session;
+    private FreshQuery(Caller caller, Replicas replicas, Freshness listener) {
+        this.caller = caller;
         this.replicas = replicas;
         this.listener = listener;
     }
 
     /** The listener may hear a failure during this call, and hears nothing once the session has ended. */
-    static void start(Session session, Shard shard, long answerByNs, Freshness listener) {
-        shard.queries.start(new FreshQuery(session, shard.replicas, listener), answerByNs);
+    public static void start(Caller caller, Queries shard, long answerByNs, Freshness listener) {
+        shard.start(new FreshQuery(caller, shard.replicas, listener), answerByNs);
     }
 
     @Override
@@ -30,18 +29,18 @@ final class FreshQuery extends Query {
 
     @Override
     public int firm() {
-        return listener.payer(session);
+        return listener.payer(caller.firmId());
     }
 
     /** An answer from before its session's reports start would leave a gap between the two. */
     @Override
     public boolean isReady() {
-        return !session.start.isHeld();
+        return !caller.is(Caller.HELD);
     }
 
     @Override
     public boolean isAbandoned() {
-        return !session.isOpen();
+        return !caller.isOpen();
     }
 
     @Override

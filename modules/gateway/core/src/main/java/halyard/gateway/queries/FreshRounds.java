@@ -1,10 +1,10 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.reports.Reader;
 import halyard.gateway.uplink.ReplicaRequests;
 import halyard.orders.RejectCause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
  * long as no second site confirms one. One question serves all that were waiting, so a crowd costs the replica no more.
  */
 public final class FreshRounds {
-    private record Waiter(Reader reader, LongConsumer listener) {}
+    private record Waiter(BooleanSupplier hasEnded, LongConsumer listener) {}
 
     private final Queries queries;
     private final List<Waiter> waiters = new ArrayList<>();
@@ -22,9 +22,9 @@ public final class FreshRounds {
         this.queries = queries;
     }
 
-    /** The listener hears nothing during this call, nor once the reader has ended. */
-    public void await(Reader reader, LongConsumer listener) {
-        waiters.add(new Waiter(reader, listener));
+    /** The listener hears nothing during this call, and is forgotten soon after its wait has ended. */
+    public void await(BooleanSupplier hasEnded, LongConsumer listener) {
+        waiters.add(new Waiter(hasEnded, listener));
         if (!underWay) {
             underWay = true;
             queries.start(new Round());
@@ -37,8 +37,8 @@ public final class FreshRounds {
 
         @Override
         public boolean isAbandoned() {
-            waiters.removeIf(waiter -> waiter.reader.ended);
-            served.removeIf(waiter -> waiter.reader.ended);
+            waiters.removeIf(waiter -> waiter.hasEnded.getAsBoolean());
+            served.removeIf(waiter -> waiter.hasEnded.getAsBoolean());
             return false;
         }
 

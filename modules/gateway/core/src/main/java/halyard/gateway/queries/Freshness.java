@@ -1,6 +1,5 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.session.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** Hears of a position that covers all that a shard had acked, in any site, when it was asked for. */
 public interface Freshness {
     /** The firm whose share of the places the question takes. */
-    default int payer(Session asker) {
-        return asker.firmId();
+    default int payer(int askersFirm) {
+        return askersFirm;
     }
 
     void onConfirmed(long position);

@@ -1,7 +1,5 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
 import halyard.orders.AccountRanges;
 import halyard.orders.ByteReader;
 import halyard.orders.RejectCause;
@@ -13,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a request for open orders. It asks all shards for a fresh position at once, and then reads one after another. */
 final class OpenOrdersQuery {
-    private final Session session;
+    private final Asker asker;
     private final long request;
     private final View.Scope scope;
     private final AccountRanges accounts;
@@ -24,9 +22,9 @@ final class OpenOrdersQuery {
     /** On the busy clock. It stands still while a view is open, since a long list or a slow reader takes as long as it takes. */
     private long beginByNs;
 
-    OpenOrdersQuery(Session session, long request, AccountRanges accounts, View.Scope scope, List<Shard> shards) {
+    OpenOrdersQuery(Asker asker, long request, AccountRanges accounts, View.Scope scope, List<Queries> shards) {
         this.accounts = accounts;
-        this.session = session;
+        this.asker = asker;
         this.request = request;
         this.scope = scope;
         shards.forEach(shard -> unread.add(new ShardView(shard)));
@@ -35,19 +33,19 @@ final class OpenOrdersQuery {
 
     void start(long answerByNs) {
         beginByNs = answerByNs;
-        unread.forEach(view -> FreshQuery.start(session, view.shard, answerByNs, view));
+        unread.forEach(view -> FreshQuery.start(asker.caller, view.shard, answerByNs, view));
     }
 
     private void readNext() {
         ShardView view = unread.remove();
-        view.shard.queries.start(view, beginByNs);
+        view.shard.start(view, beginByNs);
     }
 
     private final class ShardView extends View implements Freshness {
-        private final Shard shard;
+        private final Queries shard;
         private long position;
 
-        ShardView(Shard shard) {
+        ShardView(Queries shard) {
             super(OpenOrdersQuery.this.scope);
             this.shard = shard;
         }
@@ -64,8 +62,7 @@ final class OpenOrdersQuery {
         public void onUnconfirmed(RejectCause cause, @Nullable Site trySite) {
             if (!failed) {
                 failed = true;
-                session.pendingQueries--;
-                session.reject(request, cause, trySite);
+                asker.reject(request, cause, trySite);
             }
         }
 
@@ -76,23 +73,23 @@ final class OpenOrdersQuery {
 
         @Override
         public int firm() {
-            return session.firmId();
+            return asker.caller.firmId();
         }
 
         @Override
         public boolean isAbandoned() {
-            return failed || !session.isOpen();
+            return failed || !asker.caller.isOpen();
         }
 
         @Override
         public boolean isReady() {
-            return session.outflow.hasRoom();
+            return asker.caller.outflow.hasRoom();
         }
 
         @Override
         public void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {
             this.position = position;
-            beginByNs -= shard.queries.busyNs();
+            beginByNs -= shard.busyNs();
         }
 
         @Override
@@ -101,16 +98,16 @@ final class OpenOrdersQuery {
                 // Other firms' accounts may lie between two of its ranges.
                 part.readOrders(
                         orders,
-                        order ->
-                                accounts.contains(order.account) && SessionKey.firm(order.session) == session.firmId());
+                        order -> accounts.contains(order.account)
+                                && SessionKey.firm(order.session) == asker.caller.firmId());
                 part.position = position;
-                session.client.onOpenOrders(request, part, last && !orders.hasMore() && unread.isEmpty());
+                asker.client.onOpenOrders(request, part, last && !orders.hasMore() && unread.isEmpty());
             } while (orders.hasMore());
             if (last && !unread.isEmpty()) {
-                beginByNs += shard.queries.busyNs();
+                beginByNs += shard.busyNs();
                 readNext();
             } else if (last) {
-                session.pendingQueries--;
+                asker.onAnswered();
             }
         }
 

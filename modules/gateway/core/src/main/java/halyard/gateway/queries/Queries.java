@@ -3,7 +3,6 @@ package halyard.gateway.queries;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.Deadline;
-import halyard.gateway.reports.Streams;
 import halyard.gateway.uplink.AnswerCheck;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.Replicas;
@@ -34,6 +33,7 @@ import halyard.shardprotocol.sbe.ViewStartDecoder;
 import halyard.shardprotocol.sbe.ViewStatusesDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -42,11 +42,14 @@ import org.jspecify.annotations.Nullable;
 /** Asks a shard's queries of the replica that it follows, and sees that each ends. A firm may have only as many
  * queries, and open views, as places are still free, so it leaves room to others. */
 public final class Queries {
+    private static final long LOOK_NS = 1_000_000;
     private static final int MAX_OPEN_VIEWS = 32;
     private static final int MAX_VIEWS_OF_A_FIRM = 8;
 
+    public final Replicas replicas;
+
     private final AwakeClock clock;
-    private final Replicas replicas;
+    private final BiConsumer<Query, Query.State> settler = this::settle;
     private final List<Query> queries = new ArrayList<>();
     private final Long2ObjectHashMap<Query> asked = new Long2ObjectHashMap<>();
     private final ViewPart part = new ViewPart();
@@ -65,11 +68,11 @@ public final class Queries {
     private int openViews;
     private long nextLookNs;
 
-    public Queries(Context context, int shard, Replicas replicas) {
+    public Queries(Context context, Replicas replicas) {
         this.clock = context.clock();
         this.replicas = replicas;
         capacity = context.settings().queries();
-        part.shard = shard;
+        part.shard = replicas.shard;
     }
 
     public boolean admits(int firm) {
@@ -78,7 +81,7 @@ public final class Queries {
         return held == 0 || held < capacity - queries.size();
     }
 
-    long busyNs() {
+    public long busyNs() {
         return clock.busyNs();
     }
 
@@ -86,9 +89,10 @@ public final class Queries {
         start(query, busyNs() + Deadline.ANSWER_NS);
     }
 
-    void start(Query query, long answerByNs) {
+    /** The time is on the busy clock. */
+    public void start(Query query, long answerByNs) {
         query.answerByNs = query.isPatient() ? Long.MAX_VALUE : answerByNs;
-        query.owner = this;
+        query.settler = settler;
         query.dueNs = clock.nowNs();
         queries.add(query);
         queriesByFirm.incrementAndGet(query.firm());
@@ -99,14 +103,14 @@ public final class Queries {
     }
 
     public long waitNs() {
-        return queries.isEmpty() ? Long.MAX_VALUE : Streams.POLL_NS;
+        return queries.isEmpty() ? Long.MAX_VALUE : LOOK_NS;
     }
 
     public void work() {
         if (queries.isEmpty() || clock.nowNs() < nextLookNs) {
             return;
         }
-        nextLookNs = clock.nowNs() + Streams.POLL_NS;
+        nextLookNs = clock.nowNs() + LOOK_NS;
         for (int i = 0; i < queries.size(); i++) {
             advance(queries.get(i));
         }
@@ -141,7 +145,7 @@ public final class Queries {
     }
 
     /** Takes a query off its replica, for good or for now. */
-    void settle(Query query, Query.State state) {
+    private void settle(Query query, Query.State state) {
         if (asked.remove(query.id) != null && query.isView()) {
             countView(query, -1);
         }

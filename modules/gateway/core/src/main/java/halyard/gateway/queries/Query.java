@@ -16,6 +16,7 @@ import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,9 @@ public abstract class Query {
     /** An answer from before this position fails the query. See {@link FreshQuery}. */
     public long freshPosition;
 
+    /** Takes it off its replica. */
     @Nullable
-    Queries owner;
+    BiConsumer<Query, State> settler;
 
     @Nullable
     public ReplicaLink replica;
@@ -119,10 +121,10 @@ public abstract class Query {
     public void onViewPage(ViewPart part, boolean last, ByteReader orders) {}
 
     public final void finish() {
-        Objects.requireNonNull(owner).settle(this, State.DONE);
+        Objects.requireNonNull(settler).accept(this, State.DONE);
     }
 
     public final void retryLater() {
-        Objects.requireNonNull(owner).settle(this, State.QUEUED);
+        Objects.requireNonNull(settler).accept(this, State.QUEUED);
     }
 }

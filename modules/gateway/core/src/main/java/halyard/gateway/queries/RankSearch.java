@@ -1,11 +1,11 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.session.Shard;
 import halyard.orders.Generation;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.shardprotocol.Ranking;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +32,13 @@ public final class RankSearch {
     }
 
     /** It goes on for as long as it is wanted. The listener hears nothing during this call. */
-    public static RankSearch start(Shard[] shards, int session, BooleanSupplier isWanted, LongConsumer listener) {
-        var search = new RankSearch(shards[0].ranks, session, isWanted, listener);
+    public static RankSearch start(
+            Ranks ranks, List<SessionRecords> shards, int session, BooleanSupplier isWanted, LongConsumer listener) {
+        var search = new RankSearch(ranks, session, isWanted, listener);
         search.ask();
-        for (int shard = 1; shard < shards.length; shard++) {
+        for (int shard = 1; shard < shards.size(); shard++) {
             search.unanswered++;
-            shards[shard].records.read(session, search::onRecord);
+            shards.get(shard).read(session, search::onRecord);
         }
         return search;
     }

@@ -1,7 +1,5 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.Replicas;
 import halyard.orders.FirmRequest;
 import halyard.orders.FirmRequest.Verdict;
@@ -15,49 +13,62 @@ import org.jspecify.annotations.Nullable;
  * the change needs on every shard, since it couldn't undo what some had obeyed.
  */
 public final class RiskChangeCall {
+    /** Hears that a change is final on every shard that it concerns. */
+    public interface Confirmation {
+        /** In a repeat they all had it already, so nothing was changed now */
+        void onChanged(boolean repeat);
+    }
+
     /** A shard that is silent for longer must not keep a block from the others. */
     private static final long PATIENCE_NS = 250_000_000;
 
-    private final Session session;
+    private final Asker asker;
+    /** Its session's. They go to the shards in the order that they came. */
+    private final ArrayDeque<RiskChangeCall> unsent;
+
     private final long request;
     private final FirmRequest change;
-    private final List<Shard> shards;
+    private final List<Queries> shards;
     private final long answerByNs;
-    private final RiskRequests.Confirmation listener;
+    private final Confirmation listener;
     private final VerdictRound forecast;
     private final VerdictRound outcome;
 
     RiskChangeCall(
-            Session session,
+            Asker asker,
+            ArrayDeque<RiskChangeCall> unsent,
             long request,
             FirmRequest change,
-            List<Shard> shards,
+            List<Queries> shards,
             long answerByNs,
-            RiskRequests.Confirmation listener) {
-        this.session = session;
+            Confirmation listener) {
+        this.asker = asker;
+        this.unsent = unsent;
         this.request = request;
         this.change = change;
         this.shards = shards;
         this.answerByNs = answerByNs;
         this.listener = listener;
         forecast = new VerdictRound(
-                session, (primary, id) -> primary.requests.queryVerdict(id, primary.epoch, change), this::sendInOrder);
+                asker.caller,
+                (primary, id) -> primary.requests.queryVerdict(id, primary.epoch, change),
+                this::sendInOrder);
         outcome = new VerdictRound(
-                session, (primary, id) -> primary.requests.changeRisk(id, primary.epoch, change), this::onOutcome);
+                asker.caller, (primary, id) -> primary.requests.changeRisk(id, primary.epoch, change), this::onOutcome);
     }
 
     void start() {
-        session.unsentRiskChanges.add(this);
+        unsent.add(this);
         if (FirmRequest.needsRoomEverywhere(change.control())) {
-            forecast.start(shards, Math.min(answerByNs, shards.get(0).queries.busyNs() + PATIENCE_NS));
+            forecast.start(shards, Math.min(answerByNs, shards.get(0).busyNs() + PATIENCE_NS));
         } else {
             sendInOrder();
         }
     }
 
     private void sendInOrder() {
-        ArrayDeque<RiskChangeCall> unsent = session.unsentRiskChanges;
-        while (session.isOpen()
+
+        while (asker.caller.isOpen()
                 && !unsent.isEmpty()
                 && !unsent.getFirst().forecast.isUnderWay()) {
             unsent.removeFirst().send();
@@ -67,7 +78,7 @@ public final class RiskChangeCall {
     /** If any shard has obeyed an earlier copy, the others must follow. */
     private void send() {
         if (forecast.verdicts.contains(Verdict.NO_ROOM) && !forecast.verdicts.contains(Verdict.REPEATED)) {
-            session.pendingQueries--;
+            asker.onAnswered();
             refuse(forecast.failed);
         } else {
             outcome.start(shards, answerByNs);
@@ -75,8 +86,8 @@ public final class RiskChangeCall {
     }
 
     private void onOutcome() {
-        session.pendingQueries--;
-        if (!session.isOpen()) {
+        asker.onAnswered();
+        if (!asker.caller.isOpen()) {
             return;
         }
         if (outcome.failed == null && !outcome.verdicts.contains(Verdict.NO_ROOM)) {
@@ -84,17 +95,16 @@ public final class RiskChangeCall {
         } else if (!outcome.wasSent || (outcome.failed == null && outcome.verdicts.equals(Set.of(Verdict.NO_ROOM)))) {
             refuse(outcome.failed);
         } else {
-            session.unknown(request);
+            asker.caller.unknown(request);
         }
     }
 
     /** A shard that has not answered may have an earlier copy, so only a reject would then be true. */
     private void refuse(@Nullable Replicas absent) {
         if (absent == null) {
-            session.client.onInvalid(
-                    request, "a shard has all the limits, blocks, protections or positions that it takes");
+            asker.caller.invalid(request, "a shard has all the limits, blocks, protections or positions that it takes");
         } else {
-            session.reject(request, absent.absenceCause(), absent.trySite());
+            asker.caller.reject(request, absent.absenceCause(), absent.trySite());
         }
     }
 }

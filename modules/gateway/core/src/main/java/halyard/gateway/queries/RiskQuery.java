@@ -1,7 +1,5 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.ReplicaRequests;
 import halyard.orders.AccountRisk;
 import java.util.function.Consumer;
@@ -10,8 +8,8 @@ import java.util.function.Consumer;
 final class RiskQuery extends AccountQuery {
     private final Consumer<AccountRisk> listener;
 
-    RiskQuery(Session session, Shard shard, long request, int account, int instrument, Consumer<AccountRisk> listener) {
-        super(session, shard, request, account, instrument);
+    RiskQuery(Asker asker, Queries shard, long request, int account, int instrument, Consumer<AccountRisk> listener) {
+        super(asker, shard, request, account, instrument);
         this.listener = listener;
     }
 
@@ -23,7 +21,7 @@ final class RiskQuery extends AccountQuery {
     @Override
     public void onRisk(AccountRisk risk) {
         finish();
-        session.pendingQueries--;
+        asker.onAnswered();
         listener.accept(risk);
     }
 }

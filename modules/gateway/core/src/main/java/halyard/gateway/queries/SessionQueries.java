@@ -1,15 +1,13 @@
 package halyard.gateway.queries;
 
+import halyard.gateway.base.ByShard;
+import halyard.gateway.base.Context;
 import halyard.gateway.base.Deadline;
+import halyard.gateway.base.Position;
 import halyard.gateway.directory.Permissions;
-import halyard.gateway.reports.StatusWatch;
-import halyard.gateway.session.GatewayCore;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.BustLookup;
 import halyard.orders.AccountRanges;
 import halyard.orders.ClientId;
-import halyard.orders.Generation;
 import halyard.orders.RejectCause;
 import halyard.shardprotocol.Naming;
 import java.util.List;
@@ -17,17 +15,45 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts one session's queries, within its permissions and its share of the places. */
 public final class SessionQueries {
-    private final GatewayCore core;
-    private final Session session;
+    private final Context context;
+    private final ByShard<Queries> allShards;
+    private final Asker asker;
     private final Permissions permissions;
 
-    public SessionQueries(GatewayCore core, Session session, Permissions permissions) {
-        this.core = core;
-        this.session = session;
+    public SessionQueries(Context context, ByShard<Queries> shards, Asker asker, Permissions permissions) {
+        this.context = context;
+        this.asker = asker;
         this.permissions = permissions;
+        allShards = shards;
     }
 
-    public void order(
+    public boolean areUnderWay() {
+        return asker.isWaiting();
+    }
+
+    public void order(long request, int account, int instrument, ClientId id, Deadline deadline) {
+        order(request, account, instrument, id, null, null, Position.NONE, deadline);
+    }
+
+    /** The same with no trip to a second site, unless {@code from} is {@link Position#NONE}: it is true there or later. */
+    public void order(long request, int account, int instrument, ClientId id, @Nullable BustLookup bust, long from) {
+        order(
+                request,
+                account,
+                instrument,
+                id,
+                bust,
+                null,
+                from,
+                Deadline.from(context.loop().nanoTime()));
+    }
+
+    /** Asks about the order that a text client's request means. The answer has its first ID. */
+    public void order(long request, int account, int instrument, Naming naming, Deadline deadline) {
+        order(request, account, instrument, naming.reference, null, naming, Position.NONE, deadline);
+    }
+
+    private void order(
             long request,
             int account,
             int instrument,
@@ -37,18 +63,26 @@ public final class SessionQueries {
             long from,
             Deadline deadline) {
         if (id.isEmpty()) {
-            session.client.onInvalid(request, "the client ID must be 1 to 36 printable ASCII characters");
+            asker.caller.invalid(request, "the client ID must be 1 to 36 printable ASCII characters");
         } else if (permissions.admitReading(request)
                 // A session hears of its own orders' busts, even if its firm has lost the account.
                 && (bust != null || permissions.admitAccount(request, account))
                 && permissions.admitInstrument(request, instrument)
-                && admit(request, core.shardOf(instrument))) {
-            new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy(), naming)
+                && asker.admit(request, allShards.withInstrument(instrument))) {
+            new StatusQuery(
+                            asker,
+                            allShards.withInstrument(instrument),
+                            request,
+                            account,
+                            instrument,
+                            id.copy(),
+                            naming)
                     .forBust(bust)
-                    .start(from, core.context.answerByNs(deadline));
+                    .start(from, context.answerByNs(deadline));
         }
     }
 
+    /** Account 0 means all of the firm's, and instrument 0 all instruments. */
     public void openOrders(long request, int account, int instrument, Deadline deadline) {
         boolean isOfSession = account == AccountRanges.OWN_SESSION;
         boolean isOfAccount = account != 0 && !isOfSession;
@@ -57,59 +91,25 @@ public final class SessionQueries {
                 || (instrument != 0 && !permissions.admitInstrument(request, instrument))) {
             return;
         }
-        List<Shard> shards = core.shardsOf(instrument);
+        List<Queries> shards = allShards.concerning(instrument);
         int[] instruments = instrument == 0 ? new int[0] : new int[] {instrument};
         AccountRanges accounts = isOfAccount
                 ? AccountRanges.of(account, account)
-                : session.login.firm().accounts();
+                : permissions.login.firm().accounts();
         View.Scope scope = isOfSession
-                ? View.Scope.ofSession(session.key)
+                ? View.Scope.ofSession(asker.caller.key)
                 : new View.Scope(accounts.lowest(), accounts.highest(), instruments);
-        if (admit(request, shards.get(0))) {
-            new OpenOrdersQuery(session, request, accounts, scope, shards).start(core.context.answerByNs(deadline));
+        if (asker.admit(request, shards.get(0))) {
+            new OpenOrdersQuery(asker, request, accounts, scope, shards).start(context.answerByNs(deadline));
         }
     }
 
-    public void tradingStatus(int instrument, long answerByNs, StatusListener listener, @Nullable StatusWatch watch) {
-        List<Shard> shards = core.shardsOf(instrument);
-        if (hasRoom(shards.get(0))) {
-            new TradingStatusQuery(session, core.instruments(), instrument, shards, listener, watch)
-                    .start(core.context.busyNsAt(answerByNs));
-        } else {
-            listener.onFailed(RejectCause.OVERLOAD, null);
-        }
-    }
-
-    public void fresh(Shard shard, long answerByNs, Freshness listener) {
-        if (shard.queries.admits(listener.payer(session))) {
-            FreshQuery.start(session, shard, core.context.busyNsAt(answerByNs), listener);
+    /** For answers that are made from the feed. The listener may hear a failure during this call. */
+    public void fresh(int shard, long answerByNs, Freshness listener) {
+        if (allShards.get(shard).admits(listener.payer(asker.caller.firmId()))) {
+            FreshQuery.start(asker.caller, allShards.get(shard), context.busyNsAt(answerByNs), listener);
         } else {
             listener.onUnconfirmed(RejectCause.OVERLOAD, null);
         }
-    }
-
-    public void barrier(long request, int shard, Deadline deadline) {
-        if (shard < 0 || shard >= core.shards.length) {
-            session.client.onInvalid(request, "the shard must be 0 to " + (core.shards.length - 1));
-        } else if (session.tenure.generation() == Generation.NONE) {
-            session.client.onInvalid(
-                    request, "a barrier needs its connection's generation, and a sharer or session 0 has none");
-        } else if (admit(request, core.shards[shard])) {
-            core.shards[shard].barriers.start(session, request, core.context.answerByNs(deadline));
-        }
-    }
-
-    private boolean hasRoom(Shard shard) {
-        return session.pendingQueries < core.context.settings().queries() / 16
-                && shard.queries.admits(session.firmId());
-    }
-
-    boolean admit(long request, Shard shard) {
-        if (!hasRoom(shard)) {
-            session.reject(request, RejectCause.OVERLOAD, null);
-            return false;
-        }
-        session.pendingQueries++;
-        return true;
     }
 }

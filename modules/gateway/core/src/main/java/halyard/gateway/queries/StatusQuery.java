@@ -1,8 +1,6 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.session.ChainRoots;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
+import halyard.gateway.base.Caller;
 import halyard.gateway.uplink.BustLookup;
 import halyard.gateway.uplink.ReplicaRequests;
 import halyard.orders.ByteReader;
@@ -25,14 +23,14 @@ final class StatusQuery extends AccountQuery {
     private @Nullable BustLookup bust;
 
     StatusQuery(
-            Session session,
-            Shard shard,
+            Asker asker,
+            Queries shard,
             long request,
             int account,
             int instrument,
             ClientId clientId,
             @Nullable Naming naming) {
-        super(session, shard, request, account, instrument);
+        super(asker, shard, request, account, instrument);
         this.clientId = clientId;
         this.naming = naming == null || naming.isFirstId ? null : naming.asQuestion();
     }
@@ -58,8 +56,8 @@ final class StatusQuery extends AccountQuery {
             clientId.set(firstId);
         } else {
             finish();
-            session.pendingQueries--;
-            session.client.onInvalid(request, ChainRoots.AMBIGUOUS);
+            asker.onAnswered();
+            asker.caller.invalid(request, Caller.AMBIGUOUS);
         }
     }
 
@@ -67,7 +65,7 @@ final class StatusQuery extends AccountQuery {
     public void onOrderState(OrderStateDecoder state, ByteReader openOrder) {
         OrderStatus status = ByteReader.constant(STATUSES, state.state());
         finish();
-        session.pendingQueries--;
+        asker.onAnswered();
         var order = new OpenOrder();
         if (status == OrderStatus.OPEN) {
             order.read(openOrder);
@@ -77,6 +75,6 @@ final class StatusQuery extends AccountQuery {
             order.filledQuantity = state.filledQuantity();
             order.readEnding(openOrder);
         }
-        session.client.onOrderStatus(request, state.position(), status, order);
+        asker.client.onOrderStatus(request, state.position(), status, order);
     }
 }

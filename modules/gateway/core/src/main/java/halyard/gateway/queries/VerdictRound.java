@@ -1,7 +1,6 @@
 package halyard.gateway.queries;
 
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
+import halyard.gateway.base.Caller;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.ReplicaRequests;
 import halyard.gateway.uplink.Replicas;
@@ -23,20 +22,20 @@ final class VerdictRound {
     @Nullable
     Replicas failed;
 
-    private final Session session;
+    private final Caller caller;
     private final ObjLongConsumer<ReplicaLink> question;
     private final Runnable onEnded;
     private int unanswered;
 
-    VerdictRound(Session session, ObjLongConsumer<ReplicaLink> question, Runnable onEnded) {
-        this.session = session;
+    VerdictRound(Caller caller, ObjLongConsumer<ReplicaLink> question, Runnable onEnded) {
+        this.caller = caller;
         this.question = question;
         this.onEnded = onEnded;
     }
 
-    void start(List<Shard> shards, long answerByNs) {
+    void start(List<Queries> shards, long answerByNs) {
         unanswered = shards.size();
-        shards.forEach(shard -> shard.queries.start(new Part(shard.replicas), answerByNs));
+        shards.forEach(shard -> shard.start(new Part(shard.replicas), answerByNs));
     }
 
     boolean isUnderWay() {
@@ -52,7 +51,7 @@ final class VerdictRound {
 
         @Override
         public int firm() {
-            return session.firmId();
+            return caller.firmId();
         }
 
         @Override
@@ -62,7 +61,7 @@ final class VerdictRound {
 
         @Override
         public boolean isAbandoned() {
-            return !session.isOpen();
+            return !caller.isOpen();
         }
 
         @Override

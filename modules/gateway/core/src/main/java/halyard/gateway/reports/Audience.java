@@ -22,10 +22,10 @@ final class Audience {
             venueCopies.add(reader);
         } else if (reader.isCopy) {
             copiesByFirm
-                    .computeIfAbsent(SessionKey.firm(reader.session.key), absent -> new ArrayList<>())
+                    .computeIfAbsent(reader.caller.firmId(), absent -> new ArrayList<>())
                     .add(reader);
         } else if (!reader.isFeed) {
-            reader.sibling = reportsBySession.put(reader.session.key, reader);
+            reader.sibling = reportsBySession.put(reader.caller.key, reader);
         } else if (reader.instruments == null) {
             wholeFeeds.add(reader);
         } else {
@@ -41,9 +41,9 @@ final class Audience {
         if (reader.isOfVenue) {
             venueCopies.remove(reader);
         } else if (reader.isCopy) {
-            List<Reader> copies = copiesByFirm.getOrDefault(SessionKey.firm(reader.session.key), NOBODY);
+            List<Reader> copies = copiesByFirm.getOrDefault(reader.caller.firmId(), NOBODY);
             if (copies.remove(reader) && copies.isEmpty()) {
-                copiesByFirm.remove(SessionKey.firm(reader.session.key));
+                copiesByFirm.remove(reader.caller.firmId());
             }
         } else if (!reader.isFeed) {
             removeReports(reader);
@@ -93,7 +93,7 @@ final class Audience {
     }
 
     private void removeReports(Reader reader) {
-        int session = reader.session.key;
+        int session = reader.caller.key;
         for (Reader each = reportsOf(session); each != null; each = each.sibling) {
             if (reader.equals(each.sibling)) {
                 each.sibling = reader.sibling;

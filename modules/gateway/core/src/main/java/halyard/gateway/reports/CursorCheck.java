@@ -1,12 +1,12 @@
 package halyard.gateway.reports;
 
 import halyard.gateway.base.AwakeClock;
-import halyard.gateway.base.Context;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.directory.ShardRules;
+import halyard.gateway.queries.FreshRounds;
 import halyard.gateway.queries.Queries;
-import halyard.gateway.session.Shard;
+import halyard.gateway.uplink.Replicas;
 import java.util.LinkedHashSet;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ public final class CursorCheck {
     private static final String AHEAD = "lies ahead of all that the shard has done";
 
     /** A cursor, and what has been learned about it. */
-    final class Claim {
+    private final class Claim implements Reader.Skips {
         private final Reader reader;
         private final Cursor cursor;
         private final long cameNs = clock.nowNs();
@@ -34,7 +34,8 @@ public final class CursorCheck {
             this.cursor = cursor;
         }
 
-        void onSkipped(long position, long reportNumber) {
+        @Override
+        public void onSkipped(long position, long reportNumber) {
             skippedPosition = position;
             skippedNumber = reportNumber;
             claims.add(this);
@@ -50,24 +51,28 @@ public final class CursorCheck {
     public final KnownCuts cuts;
 
     private final AwakeClock clock;
-    private final Shard shard;
+    private final Replicas replicas;
+    private final FreshRounds fresh;
+    private final Streams streams;
     private final EraSurvey survey;
     /** Those that need another look. */
     private final Set<Claim> claims = new LinkedHashSet<>();
 
     private long nextLookNs;
 
-    public CursorCheck(Context context, Shard shard, Queries queries) {
-        this.clock = context.clock();
-        this.shard = shard;
+    CursorCheck(AwakeClock clock, ShardRules rules, Queries queries, FreshRounds fresh, Streams streams) {
+        this.clock = clock;
+        this.fresh = fresh;
+        this.streams = streams;
+        replicas = rules.replicas;
         survey = new EraSurvey(clock, queries);
-        cuts = new KnownCuts(context, shard, queries);
-        starts = new Starts(shard, cuts, this::startIfPlaced);
+        cuts = new KnownCuts(clock, rules, queries, streams);
+        starts = new Starts(rules, fresh, streams, cuts, this::startIfPlaced);
     }
 
     /** With no cursor, the reader starts from now. The client hears nothing during this call. */
     public void admit(Reader reader, @Nullable Cursor cursor) {
-        shard.streams.expect(reader);
+        streams.expect(reader);
         reader.doubted = true;
         if (cursor == null) {
             reader.isAdmitted = true;
@@ -77,10 +82,10 @@ public final class CursorCheck {
         reader.seen = cursor.seen();
         var claim = new Claim(reader, cursor);
         reader.claim = cursor.reportNumber() > 0 ? claim : null;
-        if (reader.claim != null || cursor.seen() > Math.max(0, shard.streams.position())) {
-            shard.fresh.await(reader, claim::onFresh);
+        if (reader.claim != null || cursor.seen() > Math.max(0, streams.position())) {
+            fresh.await(reader::hasEnded, claim::onFresh);
         }
-        if (shard.streams.isStarted() && cursor.era() == shard.era()) {
+        if (streams.isStarted() && cursor.era() == replicas.era()) {
             start(reader);
         } else {
             claims.add(claim);
@@ -88,32 +93,24 @@ public final class CursorCheck {
     }
 
     /** Returns how long it can wait for its next turn. */
-    public long work() {
+    long work() {
         starts.work();
         cuts.work();
         if (!claims.isEmpty() && clock.nowNs() >= nextLookNs) {
             nextLookNs = clock.nowNs() + Streams.POLL_NS;
-            claims.removeIf(claim -> claim.reader.ended || (shard.streams.isStarted() && settle(claim)));
+            claims.removeIf(claim -> claim.reader.ended || (streams.isStarted() && settle(claim)));
         }
-        return claims.isEmpty() || !shard.streams.isStarted() ? Long.MAX_VALUE : Streams.POLL_NS;
-    }
-
-    Optional<Rewind> rewindOf(Cursor cursor) {
-        return Rewind.of(cursor, cuts.soFar(), shard.lastStampMicros() + 1);
-    }
-
-    static String unheardEra(int shard, int era) {
-        return "this gateway has yet to hear of shard " + shard + "'s era " + era;
+        return claims.isEmpty() || !streams.isStarted() ? Long.MAX_VALUE : Streams.POLL_NS;
     }
 
     /** Returns whether nothing is left to find out for now. */
     private boolean settle(Claim claim) {
         Reader reader = claim.reader;
         Cursor cursor = claim.cursor;
-        if (cursor.era() > shard.era()) {
+        if (cursor.era() > replicas.era()) {
             return settleLaterEra(claim);
         }
-        if (cursor.era() < shard.era()) {
+        if (cursor.era() < replicas.era()) {
             return (!reader.doubted || settleEarlierEra(reader, cursor)) && (reader.ended || settleInHistory(claim));
         }
         start(reader); // One that is ahead of this gateway waits for it in the stream.
@@ -129,17 +126,17 @@ public final class CursorCheck {
         }
         boolean lacksItsReport = claim.skippedNumber != 0 && claim.skippedNumber < claim.cursor.reportNumber();
         if (claim.skippedPosition > claim.freshPosition
-                || (lacksItsReport && shard.streams.positionOf(claim.reader) >= claim.freshPosition)) {
+                || (lacksItsReport && streams.positionOf(claim.reader) >= claim.freshPosition)) {
             return refuse(claim.reader, "has a report number that its session had not reached");
         }
         return !lacksItsReport;
     }
 
     private boolean settleLaterEra(Claim claim) {
-        if (shard.replicas.allServe()) {
+        if (replicas.allServe()) {
             return clock.since(claim.cameNs) > AHEAD_LIMIT_NS && refuse(claim.reader, AHEAD);
         }
-        claim.reader.session.end(EndCause.OUTDATED, unheardEra(shard.index, claim.cursor.era()));
+        claim.reader.caller.end(EndCause.OUTDATED, Starts.unheardEra(replicas.shard, claim.cursor.era()));
         return true;
     }
 
@@ -153,13 +150,15 @@ public final class CursorCheck {
             return refuse(
                     reader,
                     "covers actions that were lost when an operator resumed the shard, or may have been"
-                            + rewindOf(cursor).map(Rewind::inWords).orElse(""));
+                            + Rewind.of(cursor, cuts.soFar(), 0)
+                                    .map(Rewind::inWords)
+                                    .orElse(""));
         }
         if (survey.isKnownToBeWithin(cursor.era(), cursor.seen())) {
             start(reader);
             return true;
         }
-        survey.lookInto(reader, cursor.era(), cursor.seen(), shard.streams.position());
+        survey.lookInto(reader, cursor.era(), cursor.seen(), streams.position());
         return false;
     }
 
@@ -172,12 +171,12 @@ public final class CursorCheck {
     private void start(Reader reader) {
         if (reader.doubted) {
             reader.doubted = false;
-            shard.streams.add(reader);
+            streams.add(reader);
         }
     }
 
     private boolean refuse(Reader reader, String why) {
-        reader.session.refuseCursor(reader, "the cursor of shard " + shard.index + " " + why);
+        reader.refuse("the cursor of shard " + replicas.shard + " " + why);
         return true;
     }
 }

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Where a logon without cursors started on each shard. Its client keeps it as an opaque text, for the shards that it still
  * has no cursor for when it logs on again.
  */
-record FirstLogon(List<Origin> shards) {
+public record FirstLogon(List<Origin> shards) {
 
     /** One shard's reports begin after this position of this era. */
-    record Origin(int era, long position) {
+    public record Origin(int era, long position) {
         /** The shard was away, and starts at the first fresh position that it gives. */
         static final Origin LATE = new Origin(0, -1);
 
@@ -42,10 +42,12 @@ record FirstLogon(List<Origin> shards) {
         }
     }
 
+    public static final String FOREIGN = "the first logon is not one that this venue gave";
+
     private static final String PREFIX = "from.";
 
     /** Null unless it is the {@link #text} of a logon at a venue with so many shards. */
-    static @Nullable FirstLogon parse(String text, int shardCount) {
+    public static @Nullable FirstLogon parse(String text, int shardCount) {
         try {
             List<Origin> shards = text.startsWith(PREFIX)
                     ? Arrays.stream(text.substring(PREFIX.length()).split("\\.", -1))
@@ -58,7 +60,7 @@ record FirstLogon(List<Origin> shards) {
         }
     }
 
-    String text() {
+    public String text() {
         return shards.stream().map(Origin::text).collect(Collectors.joining(".", PREFIX, ""));
     }
 

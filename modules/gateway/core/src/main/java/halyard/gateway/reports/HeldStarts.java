@@ -16,7 +16,7 @@ public final class HeldStarts {
     private static final long LIMIT_NS = 1_000_000_000;
 
     /** Each call comes once for each hold, even if that has ended. */
-    interface Hold {
+    public interface Hold {
         /** Whatever the answer can do without is waited for no longer. */
         void onPatienceEnded();
 
@@ -35,12 +35,12 @@ public final class HeldStarts {
         this.context = context;
     }
 
-    void add(Hold hold) {
+    public void add(Hold hold) {
         patient.add(new Held(hold, context.clock().nowNs()));
     }
 
     /** Runs it in the next turn, outside any scan. */
-    void soon(Runnable step) {
+    public void soon(Runnable step) {
         ready.add(step);
         context.loop().wake();
     }

@@ -1,8 +1,9 @@
 package halyard.gateway.reports;
 
-import halyard.gateway.base.Context;
+import halyard.gateway.base.AwakeClock;
+import halyard.gateway.directory.ShardRules;
 import halyard.gateway.queries.Queries;
-import halyard.gateway.session.Shard;
+import halyard.gateway.uplink.Replicas;
 import halyard.orders.HistoryCut;
 import halyard.orders.HistoryCuts;
 import java.util.ArrayList;
@@ -10,13 +11,17 @@ import java.util.List;
 
 /** A shard's cuts. Releases before 0.3.0 recorded none, so theirs are found in the history. */
 public final class KnownCuts {
-    private final Shard shard;
+    private final ShardRules rules;
+    private final Replicas replicas;
+    private final Streams streams;
     private final EraSurvey survey;
     private final List<HistoryCut> found = new ArrayList<>();
 
-    KnownCuts(Context context, Shard shard, Queries queries) {
-        this.shard = shard;
-        survey = new EraSurvey(context.clock(), queries);
+    KnownCuts(AwakeClock clock, ShardRules rules, Queries queries, Streams streams) {
+        this.rules = rules;
+        this.streams = streams;
+        replicas = rules.replicas;
+        survey = new EraSurvey(clock, queries);
     }
 
     public HistoryCuts soFar() {
@@ -30,14 +35,19 @@ public final class KnownCuts {
     }
 
     void work() {
-        while (!includeAllAfter(0) && shard.streams.isStarted() && shard.knowsRules()) {
+        while (!includeAllAfter(0) && streams.isStarted() && rules.areCurrent()) {
             HistoryCut next = survey.cutAfter(lastFoundEra());
             if (next == null) {
-                survey.lookForEndOf(lastFoundEra(), shard.streams.position());
+                survey.lookForEndOf(lastFoundEra(), streams.position());
                 return;
             }
             found.add(next);
         }
+    }
+
+    /** Whether {@link #soFar} has them all. */
+    public boolean areAllKnown() {
+        return rules.areCurrent() && includeAllAfter(0);
     }
 
     private int lastFoundEra() {
@@ -46,11 +56,11 @@ public final class KnownCuts {
 
     private int lastUnrecordedEra() {
         return recorded().latestEra() == 0
-                ? shard.era()
+                ? replicas.era()
                 : recorded().all().get(0).previousEra();
     }
 
     private HistoryCuts recorded() {
-        return shard.rules.definitions.cuts();
+        return rules.definitions.cuts();
     }
 }

@@ -2,12 +2,12 @@ package halyard.gateway.reports;
 
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.Context;
+import halyard.gateway.base.Position;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.queries.Queries;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.View;
 import halyard.gateway.queries.ViewPart;
-import halyard.gateway.session.Session;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.RejectCause;
@@ -36,18 +36,18 @@ public final class LatestSequences {
 
     private long seedPosition = Long.MAX_VALUE;
     /** The table is true of each instrument that the stream has covered since this position or before. */
-    private long seededPosition = Session.NO_POSITION;
+    private long seededPosition = Position.NONE;
 
     private boolean seeding;
     private int[] listed = {};
     private int listedVersion = -1;
 
-    public LatestSequences(Context context, int shard, Queries queries) {
+    LatestSequences(Context context, Instruments instruments, Queries queries) {
         this.clock = context.clock();
         this.queries = queries;
-        this.shard = shard;
+        shard = queries.replicas.shard;
         shardCount = context.venue().shardCount();
-        instruments = context.instruments();
+        this.instruments = instruments;
     }
 
     public void start(long streamPosition) {
@@ -77,7 +77,10 @@ public final class LatestSequences {
     }
 
     /** The reader must be level with the live stream. */
-    void sendIdle(Reader reader) {
+    public void sendIdle(Reader reader) {
+        if (reader.wantsOnlyTrades) {
+            return;
+        }
         long coveredFrom = Objects.requireNonNull(reader.coveredFrom).position();
         if (seededPosition < coveredFrom) {
             if (!seeding) {
@@ -119,7 +122,7 @@ public final class LatestSequences {
     }
 
     private void flush(Reader reader) {
-        reader.session.client.onFeedHeartbeat(idle);
+        reader.client.onFeedHeartbeat(idle);
         idle.clear();
     }
 

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2IntCounterMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches pages of older history from a replica, each with the topics of one replay. A firm may have only as many as places
@@ -28,7 +27,7 @@ final class Pages {
     private final Consumer<Replay> onFailed;
     private final Rotation<Replay> waiting = new Rotation<>();
     /** They failed or brought nothing, and keep their places for a moment. */
-    private final ArrayDeque<Page> resting = new ArrayDeque<>();
+    private final ArrayDeque<Fetch> resting = new ArrayDeque<>();
 
     private final Int2IntCounterMap heldByFirm = new Int2IntCounterMap(0);
     private final ArrayDeque<ExpandableArrayBuffer> spareBuffers = new ArrayDeque<>();
@@ -71,25 +70,20 @@ final class Pages {
             if (!replay.isEmpty()) {
                 heldByFirm.incrementAndGet(replay.firm);
                 held++;
-                replay.page = new Page(replay);
-                queries.start(replay.page);
+                replay.page =
+                        new Replay.Page(spareBuffers.isEmpty() ? new ExpandableArrayBuffer() : spareBuffers.remove());
+                queries.start(new Fetch(replay, replay.page));
             }
         }
     }
 
-    final class Page extends Query {
-        /** Null until it has come. */
-        @Nullable
-        Stretch stretch;
-
-        long endOffset;
-
+    private final class Fetch extends Query {
         private final Replay replay;
-        private final ExpandableArrayBuffer buffer =
-                spareBuffers.isEmpty() ? new ExpandableArrayBuffer() : spareBuffers.remove();
+        private final Replay.Page page;
 
-        private Page(Replay replay) {
+        Fetch(Replay replay, Replay.Page page) {
             this.replay = replay;
+            this.page = page;
         }
 
         @Override
@@ -119,12 +113,12 @@ final class Pages {
                 throw new MalformedDataException("a page is not the one that was asked for");
             }
             finish();
-            buffer.putBytes(0, blocks, first, end - first);
+            page.buffer.putBytes(0, blocks, first, end - first);
             var start =
                     new Place(EventBlock.position(blocks, first) - 1, historyOffset, continues ? from.group() : null);
             // Only the live stream settles attempts, so no reader may hear of an action before it has.
-            stretch = new Stretch(start, buffer, 0, end - first).before(live.offset());
-            endOffset = stretch.endOffset();
+            page.stretch = new Stretch(start, page.buffer, 0, end - first).before(live.offset());
+            page.endOffset = page.stretch.endOffset();
             replay.isStuck = false;
             onEnded.accept(replay);
         }

@@ -13,7 +13,7 @@ public record Place(long position, long offset, GroupReader.@Nullable Progress g
     static final long NO_OFFSET = -1;
     public static final Place START = new Place(0, 0, null);
 
-    static Place after(long position) {
+    public static Place after(long position) {
         return new Place(position, NO_OFFSET, null);
     }
 

@@ -2,8 +2,9 @@ package halyard.gateway.reports;
 
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.gateway.base.Caller;
 import halyard.gateway.base.EndCause;
-import halyard.gateway.session.Session;
+import halyard.gateway.base.Position;
 import halyard.gateway.uplink.GroupReader;
 import halyard.orders.SessionRecord;
 import halyard.orders.StatusChange;
@@ -18,10 +19,17 @@ import org.jspecify.annotations.Nullable;
 public final class Reader {
     private static final long UNREADABLE_LIMIT_S = 10;
 
-    final Session session;
-    public final boolean isFeed;
+    /** Hears of each report that is left out because the cursor's number covers it. */
+    interface Skips {
+        void onSkipped(long position, long reportNumber);
+    }
+
+    public final Caller caller;
+    final StreamListener client;
+    final Recipient recipient;
+    final boolean isFeed;
     /** The feed's instruments on this shard. Null means all. */
-    final int @Nullable [] instruments;
+    public final int @Nullable [] instruments;
 
     /**
      * Nothing behind this is sent again. It stands still while the reader is in a scan. Null means "from now", until
@@ -31,7 +39,8 @@ public final class Reader {
     Place place;
 
     /** Set while it has no cursor and its place is only a lower bound. */
-    Starts.@Nullable Start start;
+    @Nullable
+    Start start;
     /** Whether only its start keeps it from the stream. */
     boolean isAdmitted;
     /** Its session's record has been asked for, which may show that it has nothing to replay. */
@@ -40,13 +49,11 @@ public final class Reader {
     /** Until its place has passed that record's last report. */
     @Nullable
     SessionRecord record;
-    /** The one that it is in. */
-    @Nullable
-    Replay replay;
 
     public long reportNumber;
     /** Its cursor's report number, until a report has been sent. */
-    CursorCheck.@Nullable Claim claim;
+    @Nullable
+    Skips claim;
 
     /** It has yet to pass the {@link CursorCheck}, so it is in no stream. */
     boolean doubted;
@@ -55,7 +62,7 @@ public final class Reader {
     long seen;
 
     /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
-    public boolean isCopy;
+    boolean isCopy;
 
     /** Of a copy: it takes the events of all firms, and not reports. */
     boolean isOfVenue;
@@ -74,7 +81,7 @@ public final class Reader {
     boolean wantsOnlyTrades;
 
     boolean live;
-    public boolean ended;
+    boolean ended;
     /** It must leave its scan at the end of the block. */
     boolean backedUp;
 
@@ -83,13 +90,17 @@ public final class Reader {
     Reader sibling;
 
     private final int shard;
-    private long ackedPosition = Session.NO_POSITION;
+    private @Nullable Consumer<String> onRefused;
+    private long ackedPosition = Position.NONE;
     // The last position that a read of history failed at, and when one first did.
-    private long unreadPosition = Session.NO_POSITION;
+    private long unreadPosition = Position.NONE;
     private long unreadSinceNs;
 
-    private Reader(Session session, int shard, boolean isFeed, int @Nullable [] instruments, @Nullable Cursor cursor) {
-        this.session = session;
+    private Reader(
+            Recipient recipient, int shard, boolean isFeed, int @Nullable [] instruments, @Nullable Cursor cursor) {
+        this.recipient = recipient;
+        caller = recipient.caller;
+        client = recipient.client;
         this.shard = shard;
         this.isFeed = isFeed;
         this.instruments = instruments;
@@ -99,14 +110,14 @@ public final class Reader {
         }
     }
 
-    public static Reader ofReports(Session session, int shard, @Nullable Cursor cursor) {
-        var reader = new Reader(session, shard, false, null, cursor);
+    static Reader ofReports(Recipient recipient, int shard, @Nullable Cursor cursor) {
+        var reader = new Reader(recipient, shard, false, null, cursor);
         reader.doubted = true; // Its session may first have to claim its number.
         return reader;
     }
 
-    public static Reader ofVenue(Session session, Cursor cursor, boolean onlyTrades) {
-        Reader reader = ofReports(session, cursor.shard(), cursor);
+    static Reader ofVenue(Recipient recipient, Cursor cursor, boolean onlyTrades) {
+        Reader reader = ofReports(recipient, cursor.shard(), cursor);
         reader.isCopy = true;
         reader.isOfVenue = true;
         reader.wantsOnlyTrades = onlyTrades;
@@ -114,12 +125,27 @@ public final class Reader {
         return reader;
     }
 
-    static Reader ofFeed(Session session, int shard, int @Nullable [] instruments, @Nullable Cursor cursor) {
-        return new Reader(session, shard, true, instruments, cursor);
+    /** {@code onRefused} hears why its cursor is no good, and must remove it. */
+    public static Reader ofFeed(
+            Recipient recipient,
+            int shard,
+            int @Nullable [] instruments,
+            @Nullable Cursor cursor,
+            Consumer<String> onRefused) {
+        var reader = new Reader(recipient, shard, true, instruments, cursor);
+        reader.onRefused = onRefused;
+        return reader;
     }
 
-    static Reader ofStatus(Session session, int shard, int instrument, Consumer<StatusChange> watcher) {
-        var reader = new Reader(session, shard, true, new int[] {instrument}, null);
+    /** A whole feed that can do without the updates that have no trade. */
+    public static Reader ofTrades(Recipient recipient, Cursor cursor, Consumer<String> onRefused) {
+        Reader reader = ofFeed(recipient, cursor.shard(), null, cursor, onRefused);
+        reader.wantsOnlyTrades = true;
+        return reader;
+    }
+
+    public static Reader ofStatus(Recipient recipient, int shard, int instrument, Consumer<StatusChange> watcher) {
+        var reader = new Reader(recipient, shard, true, new int[] {instrument}, null);
         reader.watcher = watcher;
         return reader;
     }
@@ -129,7 +155,7 @@ public final class Reader {
             return new int[0]; // Every excerpt has the controls.
         }
         if (!isFeed && !isOfVenue) {
-            return new int[] {session.key};
+            return new int[] {caller.key};
         }
         return instruments == null
                 ? new int[] {wantsOnlyTrades ? Topic.TRADES : Topic.EVERYTHING}
@@ -146,7 +172,25 @@ public final class Reader {
         return coveredFrom != null && coveredFrom.position() <= position;
     }
 
-    Place place() {
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    /** Whether it has a place to start from, and not just a lower bound. */
+    public boolean isPlaced() {
+        return start == null;
+    }
+
+    /** A feed's cursor costs only the subscription. */
+    void refuse(String reason) {
+        if (onRefused == null) {
+            caller.end(EndCause.BAD_CURSOR, reason);
+        } else {
+            onRefused.accept(reason);
+        }
+    }
+
+    public Place place() {
         return Objects.requireNonNull(place);
     }
 
@@ -166,7 +210,7 @@ public final class Reader {
             unreadPosition = position;
             unreadSinceNs = nowNs;
         } else if (!ended && nowNs - unreadSinceNs > TimeUnit.SECONDS.toNanos(UNREADABLE_LIMIT_S)) {
-            session.end(
+            caller.end(
                     EndCause.UNAVAILABLE,
                     "shard " + shard + "'s history at position " + position + " has been unreadable for "
                             + UNREADABLE_LIMIT_S + " s; log on again with the cursors");
@@ -181,22 +225,22 @@ public final class Reader {
     void tellAck(EventReader event) {
         if (event.beginsAnswer()) {
             ackedPosition = event.position;
-            session.reportAck(shard, event);
+            recipient.requests.onAck(shard, event);
         } else {
-            session.client.onAck(event, false);
+            client.onAck(event, false);
         }
     }
 
     void tellVenueEvent(GroupReader group) {
         EventKind kind = group.event.kind;
         if (!wantsOnlyTrades || kind == EventKind.FILL || kind == EventKind.BUST) {
-            session.client.onVenueEvent(shard, group);
+            client.onVenueEvent(shard, group);
         }
     }
 
     void tell(StatusChange change) {
         if (watcher == null) {
-            session.client.onStatusChange(change);
+            client.onStatusChange(change);
         } else {
             watcher.accept(change);
         }

@@ -5,11 +5,13 @@ import halyard.events.EventReader;
 import halyard.shardprotocol.Topic;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -38,15 +40,34 @@ final class Replay {
      */
     record Kind(int feedsOf, boolean isRecent) {}
 
+    /** Older history that it has asked a replica for. */
+    static final class Page {
+        final ExpandableArrayBuffer buffer;
+        /** Null until it has come. */
+        @Nullable
+        Stretch stretch;
+
+        long endOffset;
+
+        Page(ExpandableArrayBuffer buffer) {
+            this.buffer = buffer;
+        }
+    }
+
     final Kind kind;
     /** Whose turns and pages it takes. */
     final int firm;
 
     final long serial;
     Place place;
-    Pages.@Nullable Page page;
+
+    @Nullable
+    Page page;
     /** Its last page failed, so nobody should wait for it. */
     boolean isStuck;
+
+    /** Which each of the shard's readers is in. */
+    private final Map<Reader, Replay> byReader;
 
     private final Scan scan;
     private final Consumer<EventReader> onLateAck;
@@ -65,15 +86,17 @@ final class Replay {
     Replay(
             Kind kind,
             long serial,
+            Map<Reader, Replay> byReader,
             Function<Scan.Observer, Scan> newScan,
             Consumer<EventReader> onLateAck,
             Reader first,
             long livePosition) {
         this.kind = kind;
         this.serial = serial;
+        this.byReader = byReader;
         this.onLateAck = onLateAck;
         scan = newScan.apply(this::onEvent);
-        firm = first.session.firmId();
+        firm = first.caller.firmId();
         place = first.place();
         patience = patienceAt(place, livePosition);
         add(first);
@@ -132,7 +155,7 @@ final class Replay {
     /** For one that has left the scan. */
     void forget(Reader reader) {
         readers.remove(reader);
-        reader.replay = null;
+        byReader.remove(reader);
         feedWeight -= weightOf(reader);
         topics = null;
     }
@@ -182,7 +205,7 @@ final class Replay {
 
     private void add(Reader reader) {
         readers.add(reader);
-        reader.replay = this;
+        byReader.put(reader, this);
         feedWeight += weightOf(reader);
         topics = null;
         lastWanted = Math.max(lastWanted, reader.record == null ? Long.MAX_VALUE : reader.record.lastReportPosition());

@@ -6,6 +6,7 @@ import halyard.gateway.queries.Queries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -37,6 +38,7 @@ final class Replays {
             .thenComparing(each -> each.kind.isRecent())
             .thenComparing(each -> each.place, EARLIEST_FIRST)
             .thenComparingLong(each -> each.serial));
+    private final Map<Reader, Replay> byReader = new IdentityHashMap<>();
     private long lastSerial;
 
     /**
@@ -67,7 +69,14 @@ final class Replays {
 
     /** Whether what the reader lacks next is in this gateway's memory, and it waits for nobody who lacks more. */
     boolean isInRecent(Reader reader) {
-        return reader.replay != null ? isInRecent(reader.replay) : reader.isCovered() && recent.reaches(reader.place());
+        Replay replay = byReader.get(reader);
+        return replay != null ? isInRecent(replay) : reader.isCovered() && recent.reaches(reader.place());
+    }
+
+    /** It stands still in the reader itself while that is in a replay. */
+    Place placeOf(Reader reader) {
+        Replay replay = byReader.get(reader);
+        return replay == null ? reader.place() : replay.placeOf(reader);
     }
 
     /** The live stream must cover it from some place on. */
@@ -76,7 +85,7 @@ final class Replays {
     }
 
     void remove(Reader reader) {
-        Replay replay = reader.replay;
+        Replay replay = byReader.get(reader);
         if (replay != null) {
             replay.remove(reader);
             endIfEmpty(replay);
@@ -105,11 +114,10 @@ final class Replays {
         newcomers.sort(Comparator.comparing(Reader::place, EARLIEST_FIRST));
         Map<Replay.Kind, Replay> gathering = new HashMap<>();
         for (Reader reader : newcomers) {
-            var kind =
-                    new Replay.Kind(reader.isFeed || reader.isCopy ? reader.session.firmId() : 0, isInRecent(reader));
+            var kind = new Replay.Kind(reader.isFeed || reader.isCopy ? reader.caller.firmId() : 0, isInRecent(reader));
             Replay replay = gathering.get(kind);
             if (replay == null || !replay.tryToTake(reader, live.position())) {
-                replay = new Replay(kind, ++lastSerial, newScan, onLateAck, reader, live.position());
+                replay = new Replay(kind, ++lastSerial, byReader, newScan, onLateAck, reader, live.position());
                 gathering.put(kind, replay);
                 byPlace.add(replay);
                 schedule(replay);
@@ -125,7 +133,7 @@ final class Replays {
 
     /** Returns the cost. */
     private long step(Replay replay, long budget) {
-        Pages.Page page = replay.page;
+        Replay.Page page = replay.page;
         if (page == null && joinsTheOneBehind(replay)) {
             return 0;
         }
@@ -189,8 +197,9 @@ final class Replays {
     }
 
     private void onBackedUp(Reader reader) {
-        if (reader.replay != null) {
-            reader.replay.forget(reader);
+        Replay replay = byReader.get(reader);
+        if (replay != null) {
+            replay.forget(reader);
             onLeft.accept(reader);
         }
     }

@@ -1,8 +1,6 @@
 package halyard.gateway.reports;
 
-import halyard.gateway.session.GatewayCore;
 import halyard.orders.HistoryCuts;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -14,14 +12,9 @@ import java.util.Optional;
  * @param toldMicros the shard's entries with an earlier stamp were sequenced before now
  */
 public record Rewind(long position, long timeMicros, Cursor resume, long toldMicros) {
-    public static List<Rewind> ofEach(List<Cursor> cursors, GatewayCore core) {
-        return cursors.stream()
-                .flatMap(cursor -> core.shards[cursor.shard()].cursors.rewindOf(cursor).stream())
-                .toList();
-    }
 
     /** Empty unless a known cut affects the cursor. */
-    static Optional<Rewind> of(Cursor cursor, HistoryCuts cuts, long toldMicros) {
+    public static Optional<Rewind> of(Cursor cursor, HistoryCuts cuts, long toldMicros) {
         if (!cuts.reachBackTo(cursor.era())) {
             return Optional.empty();
         }

@@ -4,9 +4,8 @@ import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.events.PublicEvents;
+import halyard.gateway.base.Position;
 import halyard.gateway.directory.ShardRules;
-import halyard.gateway.session.Client;
-import halyard.gateway.session.Session;
 import halyard.gateway.uplink.GroupReader;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
@@ -32,14 +31,14 @@ public final class Scan {
     private final Audience audience = new Audience();
     private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
-    private final Consumer<Client> tellCut = client -> client.onCut(event);
+    private final Consumer<StreamListener> tellCut = client -> client.onCut(event);
     private final UpdateBuilder builder = new UpdateBuilder();
     private final ShardRules rules;
     private final Observer observer;
 
     private final Consumer<Reader> onBackedUp;
     private final List<Reader> backedUp = new ArrayList<>();
-    private long position = Session.NO_POSITION;
+    private long position = Position.NONE;
     private long offset = Place.NO_OFFSET;
     private boolean insideGroup;
     private boolean sentAck;
@@ -184,21 +183,21 @@ public final class Scan {
         reportRare(own.session, own.reportNumber, client -> client.onBust(event, own));
     }
 
-    private void sendRare(int session, long reportNumber, Consumer<Client> report) {
+    private void sendRare(int session, long reportNumber, Consumer<StreamListener> report) {
         for (Reader reader = audience.reportsOf(session); reader != null; reader = reader.sibling) {
             if (takes(reader, reportNumber)) {
-                report.accept(reader.session.client);
+                report.accept(reader.client);
                 checkBacklog(reader);
             }
         }
     }
 
-    private void reportRare(int session, long reportNumber, Consumer<Client> report) {
+    private void reportRare(int session, long reportNumber, Consumer<StreamListener> report) {
         sendRare(session, reportNumber, report);
         List<Reader> copies = audience.copiesOf(session);
         for (int i = 0; i < copies.size(); i++) {
             if (copies.get(i).lacks(event.position, offset)) {
-                report.accept(copies.get(i).session.client);
+                report.accept(copies.get(i).client);
                 checkBacklog(copies.get(i));
             }
         }
@@ -212,7 +211,7 @@ public final class Scan {
     private void sendFill(OwnFill own) {
         for (Reader reader = audience.reportsOf(own.session); reader != null; reader = reader.sibling) {
             if (takes(reader, own.reportNumber)) {
-                reader.session.client.onFill(event, own, false);
+                reader.client.onFill(event, own, false);
                 checkBacklog(reader);
             }
         }
@@ -227,9 +226,9 @@ public final class Scan {
                 continue;
             }
             if (own == null) {
-                reader.session.client.onAck(event, false);
+                reader.client.onAck(event, false);
             } else {
-                reader.session.client.onFill(event, own, false);
+                reader.client.onFill(event, own, false);
             }
             checkBacklog(reader);
         }
@@ -290,7 +289,7 @@ public final class Scan {
         for (List<Reader> readers : List.of(audience.wholeFeeds(), audience.feedsOf(notice.instrument()))) {
             for (Reader reader : readers) {
                 if (reader.lacks(event.position, offset)) {
-                    reader.session.client.onFeedNotice(notice);
+                    reader.client.onFeedNotice(notice);
                     checkBacklog(reader);
                 }
             }
@@ -301,7 +300,7 @@ public final class Scan {
         for (int i = 0; i < readers.size(); i++) {
             Reader reader = readers.get(i);
             if (reader.lacks(event.position, offset)) {
-                reader.session.client.onFeedUpdate(update);
+                reader.client.onFeedUpdate(update);
                 updates++;
                 checkBacklog(reader);
             }
@@ -322,7 +321,7 @@ public final class Scan {
     }
 
     private void checkBacklog(Reader reader) {
-        if (!reader.backedUp && reader.session.outflow.isBackedUp()) {
+        if (!reader.backedUp && reader.caller.outflow.isBackedUp()) {
             reader.backedUp = true;
             backedUp.add(reader);
         }

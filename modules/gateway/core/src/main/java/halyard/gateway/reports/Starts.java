@@ -1,11 +1,13 @@
 package halyard.gateway.reports;
 
 import halyard.gateway.base.EndCause;
+import halyard.gateway.directory.ShardRules;
+import halyard.gateway.queries.FreshRounds;
 import halyard.gateway.reports.FirstLogon.Origin;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
+import halyard.gateway.uplink.Replicas;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -15,29 +17,10 @@ import java.util.function.Consumer;
  */
 public final class Starts {
 
-    static final String FOREIGN_LOGON = "the first logon is not one that this venue gave";
-
-    /** A start that is still to be found. */
-    static final class Start {
-        private final Runnable whenPlaced;
-
-        /** Requests with a later turn were sent behind the one for this start. */
-        private final long turn;
-
-        /** Its client has yet to name the earlier logon, or that has yet to be found in the history. */
-        private boolean isDeferred;
-
-        /** The reports after this position are owed. */
-        private long latest = Long.MAX_VALUE;
-
-        private Start(boolean isDeferred, long turn, Runnable whenPlaced) {
-            this.isDeferred = isDeferred;
-            this.turn = turn;
-            this.whenPlaced = whenPlaced;
-        }
-    }
-
-    private final Shard shard;
+    private final ShardRules rules;
+    private final Replicas replicas;
+    private final FreshRounds fresh;
+    private final Streams streams;
     private final KnownCuts cuts;
     private final Consumer<Reader> onPlaced;
 
@@ -47,46 +30,40 @@ public final class Starts {
     /** Each is for a logon of an earlier era, and returns whether it is done. */
     private final List<BooleanSupplier> awaitingCuts = new ArrayList<>();
 
-    Starts(Shard shard, KnownCuts cuts, Consumer<Reader> onPlaced) {
-        this.shard = shard;
+    Starts(ShardRules rules, FreshRounds fresh, Streams streams, KnownCuts cuts, Consumer<Reader> onPlaced) {
+        this.rules = rules;
+        this.fresh = fresh;
+        this.streams = streams;
+        replicas = rules.replicas;
         this.cuts = cuts;
         this.onPlaced = onPlaced;
     }
 
-    void begin(Reader reader, boolean isDeferred, Runnable whenPlaced) {
+    static String unheardEra(int shard, int era) {
+        return "this gateway has yet to hear of shard " + shard + "'s era " + era;
+    }
+
+    public void begin(Reader reader, boolean isDeferred, Runnable whenPlaced) {
         reader.doubted = true;
-        reader.start = new Start(isDeferred, shard.sessionOrderQueue.nextTurn(), whenPlaced);
+        long turn = reader.recipient.requests.nextTurn(replicas.shard);
+        reader.start = new Start(replicas.shard, turn, isDeferred, () -> place(reader, whenPlaced));
+        reader.recipient.await(reader.start);
         reader.place = Place.after(0);
         if (!isDeferred) {
-            shard.fresh.await(reader, position -> onFound(reader, position));
+            fresh.await(reader::hasEnded, position -> onFound(reader, position));
         }
     }
 
-    void endDeferral(Reader reader, Origin origin) {
+    public void endDeferral(Reader reader, Origin origin) {
         if (reader.start != null && reader.start.isDeferred) {
             // The era is known by then, and a made-up position shows.
-            shard.fresh.await(reader, fresh -> startFrom(reader, origin, fresh));
+            fresh.await(reader::hasEnded, position -> startFrom(reader, origin, position));
         }
     }
 
-    Origin originOf(Reader reader) {
+    public Origin originOf(Reader reader) {
         long position = reader.start == null ? reader.place().position() : reader.start.latest;
-        return position == Long.MAX_VALUE ? Origin.LATE : new Origin(shard.era(), position);
-    }
-
-    /** Whether a session's reports or feed have yet to be placed on this shard. */
-    public boolean areAwaitedBy(Session session) {
-        Reader feed = session.feed(shard.index);
-        return session.reports(shard.index).start != null || (feed != null && feed.start != null);
-    }
-
-    /** The live stream shows something that the session's own connection sent. What came before it is fresh too. */
-    public void onOwnRequest(Session session, long turn, long position) {
-        placeBefore(session.reports(shard.index), turn, position);
-        Reader feed = session.feed(shard.index);
-        if (feed != null) {
-            placeBefore(feed, turn, position);
-        }
+        return position == Long.MAX_VALUE ? Origin.LATE : new Origin(replicas.era(), position);
     }
 
     void work() {
@@ -98,41 +75,31 @@ public final class Starts {
         }
     }
 
-    private void startFrom(Reader reader, Origin origin, long fresh) {
+    private void startFrom(Reader reader, Origin origin, long now) {
         if (reader.ended) {
             return;
         }
         if (origin.equals(Origin.LATE)) {
-            onFound(reader, fresh);
-        } else if (origin.era() < shard.era()) {
+            onFound(reader, now);
+        } else if (origin.era() < replicas.era()) {
             awaitingCuts.add(() -> reader.ended || startBeforeCuts(reader, origin));
-        } else if (origin.era() == shard.era() && origin.position() <= fresh) {
+        } else if (origin.era() == replicas.era() && origin.position() <= now) {
             onFound(reader, origin.position());
-        } else if (origin.era() == shard.era() || shard.replicas.allServe()) {
-            reader.session.end(EndCause.BAD_CURSOR, FOREIGN_LOGON);
+        } else if (origin.era() == replicas.era() || replicas.allServe()) {
+            reader.caller.end(EndCause.BAD_CURSOR, FirstLogon.FOREIGN);
         } else {
-            reader.session.end(EndCause.OUTDATED, CursorCheck.unheardEra(shard.index, origin.era()));
+            reader.caller.end(EndCause.OUTDATED, unheardEra(replicas.shard, origin.era()));
         }
     }
 
     /** Positions after a cut are given out again, and all of those came after the logon. */
     private boolean startBeforeCuts(Reader reader, Origin origin) {
-        if (!shard.knowsRules() || !cuts.includeAllAfter(origin.era())) {
+        if (!rules.areCurrent() || !cuts.includeAllAfter(origin.era())) {
             return false;
         }
-        var cursor = new Cursor(shard.index, origin.position(), 0, origin.era(), origin.position());
+        var cursor = new Cursor(replicas.shard, origin.position(), 0, origin.era(), origin.position());
         onFound(reader, Rewind.of(cursor, cuts.soFar(), 0).map(Rewind::position).orElse(origin.position()));
         return true;
-    }
-
-    private void placeBefore(Reader reader, long turn, long position) {
-        Start start = reader.start;
-        if (start != null && turn > start.turn) {
-            start.latest = Math.min(start.latest, position - 1);
-            if (!start.isDeferred) {
-                place(reader, start);
-            }
-        }
     }
 
     private void onFound(Reader reader, long position) {
@@ -148,18 +115,19 @@ public final class Starts {
 
     private boolean tryToPlace(Reader reader) {
         Start start = reader.start;
-        Session session = reader.session;
-        boolean awaitsAnswers = session.pendingAttempts[shard.index] > 0 || session.pendingMassCancels > 0;
-        if (start != null && (!awaitsAnswers || shard.streams.position() >= start.latest)) {
-            place(reader, start);
+        boolean awaitsAnswers = reader.recipient.requests.awaitsAnswers(replicas.shard);
+        if (start != null && (!awaitsAnswers || streams.position() >= start.latest)) {
+            start.place.run();
         }
         return reader.start == null || reader.ended;
     }
 
-    private void place(Reader reader, Start start) {
+    private void place(Reader reader, Runnable whenPlaced) {
+        Start start = Objects.requireNonNull(reader.start);
+        reader.recipient.forget(start);
         reader.start = null;
         reader.place = Place.after(start.latest);
         onPlaced.accept(reader);
-        start.whenPlaced.run();
+        whenPlaced.run();
     }
 }

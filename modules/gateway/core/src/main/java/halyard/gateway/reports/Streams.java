@@ -3,11 +3,13 @@ package halyard.gateway.reports;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
+import halyard.gateway.base.Position;
+import halyard.gateway.directory.Logins;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.queries.Queries;
 import halyard.gateway.queries.SessionRecords;
-import halyard.gateway.session.Session;
 import halyard.gateway.uplink.EventFilter;
 import halyard.orders.SessionRecord;
 import java.util.ArrayDeque;
@@ -37,6 +39,7 @@ public final class Streams {
 
     private final AwakeClock clock;
     private final SessionRecords records;
+    private final Logins logins;
     private final Coverage coverage;
     private final RecentHistory recent;
     private final Scan live;
@@ -53,11 +56,11 @@ public final class Streams {
     private long liveUpdatesThisTurn;
     private long liveBytesThisTurn;
     private long nextLookNs;
-    private boolean holdsReplays;
 
     /** {@code observer} hears the live stream, and {@code onLateAck} each ack that a catch-up has sent. */
     public Streams(
             Context context,
+            Logins logins,
             Queries queries,
             SessionRecords records,
             EventFilter eventFilter,
@@ -66,6 +69,7 @@ public final class Streams {
             Consumer<EventReader> onLateAck) {
         this.clock = context.clock();
         this.records = records;
+        this.logins = logins;
         coverage = new Coverage(eventFilter);
         recent = new RecentHistory(context.settings().recentBytes());
         live = new Scan(rules, observer, this::fallBehind);
@@ -83,7 +87,7 @@ public final class Streams {
         return live.offset() != Place.NO_OFFSET;
     }
 
-    /** The last position that the live stream has read to its end, or {@link Session#NO_POSITION}. */
+    /** The last position that the live stream has read to its end, or {@link Position#NONE}. */
     public long position() {
         return live.position();
     }
@@ -112,7 +116,7 @@ public final class Streams {
     }
 
     /** Has the live stream take in what a reader will want. */
-    void expect(Reader reader) {
+    public void expect(Reader reader) {
         coverage.add(reader, live);
     }
 
@@ -127,6 +131,12 @@ public final class Streams {
         return Place.after(live.position() + (live.isInsideGroup() ? 1 : 0));
     }
 
+    /** Starts a reader that is expected, from where a view of the shard stood. */
+    public void addAt(Reader reader, Place place) {
+        reader.place = place;
+        add(reader);
+    }
+
     void add(Reader reader) {
         if (isStarted() && reader.place == null) {
             reader.place = now();
@@ -138,6 +148,9 @@ public final class Streams {
 
     public void remove(Reader reader) {
         reader.ended = true;
+        if (reader.start != null) {
+            reader.recipient.forget(reader.start);
+        }
         coverage.remove(reader);
         replays.remove(reader);
         if (reader.live) {
@@ -149,21 +162,21 @@ public final class Streams {
     /** All that the reader wants up to this position has been sent. */
     public long positionOf(Reader reader) {
         if (!isStarted() || reader.place == null || reader.doubted || reader.seen > live.position()) {
-            return Session.NO_POSITION;
+            return Position.NONE;
         }
         return reader.live
                 ? Math.max(reader.place.position(), live.position())
-                : placeOf(reader).position();
+                : replays.placeOf(reader).position();
     }
 
     /** Whether the reader has been sent exactly the whole groups that the live stream has read. */
-    boolean isLevel(Reader reader) {
+    public boolean isLevel(Reader reader) {
         return reader.live && !live.isInsideGroup() && reader.place().position() <= live.position();
     }
 
     /** Whether the reader has been sent nothing of the position after its own. */
-    boolean isBetweenGroups(Reader reader) {
-        return reader.live ? !live.isInsideGroup() : placeOf(reader).group() == null;
+    public boolean isBetweenGroups(Reader reader) {
+        return reader.live ? !live.isInsideGroup() : replays.placeOf(reader).group() == null;
     }
 
     /** Whether the live stream's current action is likely to reach the reader without a trip to a replica. */
@@ -174,17 +187,13 @@ public final class Streams {
                 && replays.isInRecent(reader);
     }
 
-    public void setHoldsReplays(boolean holds) {
-        holdsReplays = holds;
-    }
-
     /** Returns how long it can wait for its next turn. */
-    public long work() {
+    long work() {
         // Catch-up must outrun the live stream, but not hold up its acks for long.
         long budget = CATCH_UP_BYTES + 3 * liveBytesThisTurn;
         liveUpdatesThisTurn = 0;
         liveBytesThisTurn = 0;
-        if (!isStarted() || holdsReplays || (loose.isEmpty() && blocked.isEmpty() && replays.isIdle())) {
+        if (!isStarted() || (loose.isEmpty() && blocked.isEmpty() && replays.isIdle()) || logins.areStale()) {
             return Long.MAX_VALUE;
         }
         if (clock.nowNs() >= nextLookNs) {
@@ -218,7 +227,7 @@ public final class Streams {
             return;
         }
         reader.hasAskedForRecord = true;
-        records.read(reader.session.key, record -> {
+        records.read(reader.caller.key, record -> {
             reader.record = record;
             loose.add(reader);
         });
@@ -231,10 +240,6 @@ public final class Streams {
             reader.place = reader.place()
                     .orLater(record.position() > live.position() ? live.place() : Place.after(record.position()));
         }
-    }
-
-    private static Place placeOf(Reader reader) {
-        return reader.replay == null ? reader.place() : reader.replay.placeOf(reader);
     }
 
     private void fallBehind(Reader reader) {
@@ -253,8 +258,8 @@ public final class Streams {
     private static boolean isReady(Reader reader) {
         return !reader.ended
                 && reader.coveredFrom != null
-                && !reader.session.start.isHeld()
-                && reader.session.outflow.hasRoom();
+                && !reader.caller.is(Caller.HELD)
+                && reader.caller.outflow.hasRoom();
     }
 
     /** A firm's surplus of whole feeds goes on as a catch-up, which gets only what the turn can spare. */
@@ -263,7 +268,7 @@ public final class Streams {
         List<Reader> feeds = live.wholeFeeds();
         for (int i = feeds.size() - 1; i >= 0; i--) {
             Reader reader = feeds.get(i);
-            if (feedsByFirm.incrementAndGet(reader.session.firmId()) > FEEDS_LIVE_IN_A_BUSY_TURN) {
+            if (feedsByFirm.incrementAndGet(reader.caller.firmId()) > FEEDS_LIVE_IN_A_BUSY_TURN) {
                 live.leave(reader);
                 fallBehind(reader);
             }

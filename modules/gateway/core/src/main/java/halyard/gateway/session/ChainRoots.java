@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * repeats the client's own words: the {@link halyard.shardprotocol.NamingRule} decides what they mean.
  */
 public final class ChainRoots {
-    public static final String AMBIGUOUS = "ambiguous chain, so no order was touched; give the first ID";
 
     /** As the instrument of a request that didn't give it rightly, and as the account too if that was wrong. */
     public static final int ANY_SCOPE = 0;

@@ -2,6 +2,8 @@ package halyard.gateway.session;
 
 import halyard.events.EventReader;
 import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.ByShard;
+import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.CoreLimits;
 import halyard.gateway.base.EndCause;
@@ -13,18 +15,19 @@ import halyard.gateway.directory.Instruments;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.feed.FeedRounds;
+import halyard.gateway.feed.SessionFeed;
 import halyard.gateway.orders.RateLimits;
 import halyard.gateway.orders.Repeats;
-import halyard.gateway.queries.TripCarrier;
+import halyard.gateway.queries.KeyLeaseRenewals;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.HeldStarts;
+import halyard.gateway.reports.Rewind;
+import halyard.gateway.reports.ShardReports;
 import halyard.gateway.uplink.Uplink;
-import halyard.orders.Action;
 import halyard.orders.Definitions;
 import halyard.orders.DirectoryMark;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
-import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
@@ -36,6 +39,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
@@ -45,11 +49,15 @@ public final class GatewayCore implements Duty {
 
     public final Context context;
     public final Shard[] shards;
-    public final Presence presence;
-    public final HeldStarts heldStarts;
-    public final Repeats repeats;
-    public final SessionTicks ticks;
     public final FeedRounds feeds;
+    private final Presence presence;
+    private final HeldStarts heldStarts;
+    private final Repeats repeats;
+    private final SessionTicks ticks;
+    private final Barriers barriers;
+    private final KeyLeaseRenewals keyLease;
+    private final CoreParts parts;
+    private final Shard.Listener news = new ShardNews();
     private final DirectoryCopies directory;
 
     private final Logins logins;
@@ -89,8 +97,7 @@ public final class GatewayCore implements Duty {
                 settings,
                 clock,
                 meters,
-                instruments,
-                new CoreLimits(limits, meters),
+                new CoreLimits(limits),
                 new RateLimits(loop, limits));
         ticks = new SessionTicks(clock);
         feeds = new FeedRounds(loop);
@@ -99,9 +106,28 @@ public final class GatewayCore implements Duty {
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         presence = new Presence(context.loop(), clock, shards);
-        Arrays.setAll(shards, index -> new Shard(context, index, 0, named, this::onRules, this::onControl));
-        directory = new DirectoryCopies(context, logins, shards);
+        Arrays.setAll(shards, index -> new Shard(context, index, 0, logins, instruments, news));
+        barriers = new Barriers(context, shards);
+        keyLease = new KeyLeaseRenewals(logins.lease);
+        directory = new DirectoryCopies(context, logins, instruments, byShard(shard -> shard.rules));
+        ByShard<ShardReports> reports = byShard(shard -> shard.reports);
+        parts = new CoreParts(
+                context,
+                shards,
+                directory,
+                byShard(shard -> shard.queries),
+                reports,
+                heldStarts,
+                new SessionFeed.Source(context, directory, reports, heldStarts, feeds),
+                repeats,
+                presence,
+                barriers,
+                ticks);
         startCarryingTrips();
+    }
+
+    private <T> ByShard<T> byShard(Function<Shard, T> part) {
+        return new ByShard<>(shards.length, index -> part.apply(shards[index]));
     }
 
     private void startCarryingTrips() {
@@ -144,7 +170,7 @@ public final class GatewayCore implements Duty {
 
     /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
     public boolean knowsAllListings() {
-        return Arrays.stream(shards).allMatch(directory::knowsListingsOf);
+        return directory.shards.stream().allMatch(directory::knowsListingsOf);
     }
 
     /** Whether news may have piled up unread, so that it trusts no listing for the moment. */
@@ -155,7 +181,7 @@ public final class GatewayCore implements Duty {
     /** The shards for which {@link #knowsAllListings} is false. */
     public List<Integer> shardsOfUnknownListings() {
         return Arrays.stream(shards)
-                .filter(shard -> !directory.knowsListingsOf(shard))
+                .filter(shard -> !directory.knowsListingsOf(shard.rules))
                 .map(shard -> shard.index)
                 .toList();
     }
@@ -203,7 +229,7 @@ public final class GatewayCore implements Duty {
             claims.add(session.claimNumber(List.copyOf(cursors)));
             context.loop().wake();
         } else {
-            session.startReports(cursors);
+            session.reports.start(cursors);
         }
         return session;
     }
@@ -211,13 +237,13 @@ public final class GatewayCore implements Duty {
     /** The same, for an adapter that has made any {@linkplain NumberOwner claim} that the number needs. */
     public Session openClaimed(Login login, int number, Client client) {
         Session session = add(login, number, List.of(), client);
-        session.startReports(List.of());
+        session.reports.start(List.of());
         return session;
     }
 
     private Session add(Login login, int number, List<Cursor> cursors, Client client) {
         int key = SessionKey.of(login.firm().id(), number);
-        var session = new Session(this, login, key, cursors, client);
+        var session = new Session(parts, login, key, cursors, client, this::onClosed, this::onClientFailed);
         if (number != 0) {
             named.add(session);
         }
@@ -274,10 +300,7 @@ public final class GatewayCore implements Duty {
                 throw damage;
             }
             while (!failed.isEmpty()) {
-                Session session = failed.remove();
-                if (session.isOpen()) {
-                    session.end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
-                }
+                failed.remove().caller.end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
             }
             return dueNs;
         } catch (RuntimeException failure) {
@@ -310,9 +333,12 @@ public final class GatewayCore implements Duty {
             }
             waitNs = Math.min(waitNs, shards[i].work());
         }
-        waitNs = Math.min(waitNs, repeats.work());
+        waitNs = Math.min(waitNs, Math.min(barriers.work(), repeats.work()));
         waitNs = Math.min(waitNs, feeds.work(nowNs));
         directory.work();
+        if (context.uplink().isFirst) {
+            keyLease.work(shards[0].rules, shards[0].queries, nowNs);
+        }
 
         return nowNs + (ticks.work() ? 0 : waitNs);
     }
@@ -321,12 +347,16 @@ public final class GatewayCore implements Duty {
         return instruments.has(instrument);
     }
 
-    /** Also true for one that may have been listed while this gateway was not in touch with its shard. */
+    /** See {@link DirectoryCopies#mayBeListed}. */
     public boolean mayBeListed(int instrument) {
-        return isListed(instrument)
-                || (instrument >= 1
-                        && instrument <= Action.MAX_INSTRUMENT
-                        && !directory.knowsListingsOf(shardOf(instrument)));
+        return directory.mayBeListed(instrument);
+    }
+
+    /** What a client must do about each of its cursors that has seen past a cut. */
+    public List<Rewind> rewindsOf(List<Cursor> cursors) {
+        return cursors.stream()
+                .flatMap(cursor -> shards[cursor.shard()].rewindOf(cursor).stream())
+                .toList();
     }
 
     /** Whether the account is the firm's, or may be for all that a cut-off gateway knows. Only the first lets it act. */
@@ -339,50 +369,25 @@ public final class GatewayCore implements Duty {
     }
 
     public Shard shardOf(int instrument) {
-        return shards[Sharding.shardOf(instrument, shards.length)];
+        return parts.shardOf(instrument);
     }
 
-    public List<Shard> shardsOf(int instrumentOrAll) {
-        return instrumentOrAll == 0 ? List.of(shards) : List.of(shardOf(instrumentOrAll));
-    }
-
-    /** Whether it is short of memory, and a large part of that is for the firm's clients. */
-    public boolean isShortBecauseOf(int firm) {
-        return context.limits().isShortBecauseOf(firm);
-    }
-
-    public void addBacklog(int firm, int bytes) {
-        context.limits().addBacklog(firm, bytes);
-    }
-
-    public boolean isShortOfMemory() {
-        return context.limits().isShortOfMemory();
-    }
-
-    public void onClosed(Session session) {
+    private void onClosed(Session session) {
         named.remove(session);
         openSessions.remove(session);
-        presence.onClosed(session);
+
         context.limits().onSessionClosed(session.firmId());
     }
 
     /** The core is in the middle of its work, so the session ends later in the turn. */
-    public void onClientFailed(Session session, RuntimeException failure) {
+    private void onClientFailed(Session session, RuntimeException failure) {
+        session.caller.set(Caller.FAILED, true);
         if (CoreFailures.passedThroughCore(failure)) {
             damage = failure;
         } else {
             context.loop().survive("closes a connection", failure);
         }
         failed.add(session);
-    }
-
-    /** At once, since the events that follow may be on accounts that a session's login lacks. */
-    private void onRules() {
-        directory.onNews();
-        reviewSessions();
-        for (Shard shard : shards) {
-            shard.replicas.heed(DirectoryMark.endOf(shard.rules.directory()));
-        }
     }
 
     private void reviewSessions() {
@@ -396,11 +401,12 @@ public final class GatewayCore implements Duty {
         for (Session session : List.copyOf(openSessions)) {
             Login now = session.isOpen() ? logins.renew(session.login) : session.login;
             if (now == null) {
-                session.end(EndCause.REVOKED, "the session's key was revoked");
+                session.caller.end(EndCause.REVOKED, "the session's key was revoked");
             } else if (!now.equals(session.login)) {
-                session.end(EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
+                session.caller.end(
+                        EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
             } else {
-                session.access.review();
+                session.access.review(session::nextTurn);
             }
         }
     }
@@ -410,7 +416,7 @@ public final class GatewayCore implements Duty {
         context.loop().survive("ends its sessions and starts anew", failure);
         List<Session> ended = List.copyOf(openSessions);
         ended.forEach(Session::forsake);
-        ended.forEach(presence::onClosed);
+
         openSessions.clear();
         named.clear();
         claims.clear();
@@ -442,11 +448,7 @@ public final class GatewayCore implements Duty {
     private void startAfresh(Shard outdated, String cause) {
         outdated.log("starts afresh in era " + outdated.latestEra() + ", because " + cause + " it");
         String reason = cause + " shard " + outdated.index + "; log on again with the cursors";
-        for (Session session : List.copyOf(openSessions)) {
-            if (session.isOpen()) {
-                session.end(EndCause.OUTDATED, reason);
-            }
-        }
+        List.copyOf(openSessions).forEach(session -> session.caller.end(EndCause.OUTDATED, reason));
         replace(outdated);
         directory.onNews();
     }
@@ -454,14 +456,41 @@ public final class GatewayCore implements Duty {
     private void replace(Shard outdated) {
         outdated.replicas.close();
         instruments.forget(outdated.rules.definitions);
-        shards[outdated.index] =
-                new Shard(context, outdated.index, outdated.latestEra(), named, this::onRules, this::onControl);
+        shards[outdated.index] = new Shard(context, outdated.index, outdated.latestEra(), logins, instruments, news);
         startCarryingTrips();
     }
 
-    private void onControl(Shard shard, EventReader event) {
-        if (trips != null && event.control != null) {
-            trips.onControl(shard, event.control);
+    private final class ShardNews implements Shard.Listener {
+        @Override
+        public boolean isConnected(int session) {
+            return named.has(session);
+        }
+
+        /** At once, since the events that follow may be on accounts that a session's login lacks. */
+        @Override
+        public void onRules() {
+            directory.onNews();
+            reviewSessions();
+            for (Shard shard : shards) {
+                shard.replicas.heed(DirectoryMark.endOf(shard.rules.directory()));
+            }
+        }
+
+        @Override
+        public void onControl(Shard shard, EventReader event) {
+            if (trips != null && event.control != null) {
+                trips.onControl(shard, event.control);
+            }
+        }
+
+        @Override
+        public void onSuccession(int shard, int session, long generation) {
+            List.copyOf(named.of(session)).forEach(connection -> connection.tenure.onSuccession(shard, generation));
+        }
+
+        @Override
+        public void onHolder(int shard, int session, long generation) {
+            named.of(session).forEach(connection -> connection.tenure.onHolder(shard, generation));
         }
     }
 }

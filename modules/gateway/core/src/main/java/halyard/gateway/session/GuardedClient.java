@@ -2,7 +2,7 @@ package halyard.gateway.session;
 
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
-import halyard.gateway.queries.Barriers;
+import halyard.gateway.base.Meters;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
@@ -35,8 +35,9 @@ public final class GuardedClient implements Client {
         this.onFailure = onFailure;
     }
 
-    boolean hasFailed() {
-        return failed;
+    @Override
+    public @Nullable Meters meters() {
+        return client.meters();
     }
 
     @Override
@@ -208,7 +209,7 @@ public final class GuardedClient implements Client {
     }
 
     @Override
-    public void onBarrierPassed(long request, Barriers.Passed passed) {
+    public void onBarrierPassed(long request, PassedBarrier passed) {
         tell(() -> client.onBarrierPassed(request, passed));
     }
 

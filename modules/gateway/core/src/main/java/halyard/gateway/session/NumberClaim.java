@@ -1,5 +1,8 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.Caller;
+import halyard.gateway.base.Context;
 import halyard.gateway.base.EndCause;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
@@ -9,7 +12,7 @@ import java.util.ArrayDeque;
  * Has the journal say that a session's number is no FIX name's, and never will be. Until then the session has no reports,
  * and its actions wait here.
  */
-public final class NumberClaim {
+final class NumberClaim {
     /** West needs three trips. */
     private static final long WAIT_LIMIT_NS = 350_000_000;
 
@@ -17,35 +20,39 @@ public final class NumberClaim {
 
     private record Waiting(long request, long sinceNs, Runnable send) {}
 
-    private final GatewayCore core;
-    private final Session session;
+    private final AwakeClock clock;
+    private final Shard[] shards;
+    private final Caller caller;
     private final int number;
     private final Runnable onGranted;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private final NumberOwner owner;
     private final String ownText;
 
-    NumberClaim(GatewayCore core, Session session, Runnable onGranted) {
-        this.core = core;
-        this.session = session;
+    NumberClaim(Context context, Shard[] shards, Caller caller, Runnable onGranted) {
+        this.shards = shards;
+        this.caller = caller;
+        clock = context.clock();
+        caller.set(Caller.CLAIMING, true);
         this.onGranted = onGranted;
-        number = SessionKey.number(session.key);
-        owner = new NumberOwner(core, session.firmId(), number, core.context.loop()::wake);
+        number = SessionKey.number(caller.key);
+        owner = new NumberOwner(shards, caller.firmId(), number, context.loop()::wake);
         ownText = Integer.toString(number);
     }
 
     void hold(long request, Runnable send) {
         if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Waiting(request, core.awakeNs(), send));
+            waiting.add(new Waiting(request, clock.nowNs(), send));
         } else {
-            session.reject(request, RejectCause.OVERLOAD, null);
+            caller.reject(request, RejectCause.OVERLOAD, null);
         }
     }
 
     /** Returns whether it is over. */
-    public boolean work() {
+    boolean work() {
         if (owner.claim(ownText)) {
             if (ownText.equals(owner.owner())) {
+                caller.set(Caller.CLAIMING, false);
                 onGranted.run();
                 waiting.forEach(each -> each.send.run());
             } else {
@@ -57,18 +64,14 @@ public final class NumberClaim {
             refuse(FormerNotes.UNCOPIED);
             return true;
         }
-        while (!waiting.isEmpty() && core.awakeNs() - waiting.element().sinceNs > WAIT_LIMIT_NS) {
-            session.reject(waiting.remove().request, core.absenceCause(0), null);
+        while (!waiting.isEmpty() && clock.nowNs() - waiting.element().sinceNs > WAIT_LIMIT_NS) {
+            caller.reject(waiting.remove().request, shards[0].replicas.absenceCause(), null);
         }
-        return !session.isOpen() && waiting.isEmpty();
+        return !caller.isOpen() && waiting.isEmpty();
     }
 
     private void refuse(String reason) {
-        if (session.isOpen()) {
-            waiting.forEach(each -> session.client.onInvalid(each.request, reason));
-        }
-        if (session.isOpen()) {
-            session.end(EndCause.REVOKED, reason);
-        }
+        waiting.forEach(each -> caller.invalid(each.request, reason));
+        caller.end(EndCause.REVOKED, reason);
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The caller asks again whenever there is news, and now and then.
  */
 public final class NumberOwner {
-    private final GatewayCore core;
+    private final Shard[] shards;
     private final int key;
     private final RecordSlot home;
     private final List<RecordSlot> copies;
@@ -22,11 +22,11 @@ public final class NumberOwner {
     private boolean awaitsNotes;
 
     /** {@code onNews} is called from inside the core. */
-    public NumberOwner(GatewayCore core, int firm, int number, Runnable onNews) {
-        this.core = core;
+    public NumberOwner(Shard[] shards, int firm, int number, Runnable onNews) {
+        this.shards = shards;
         key = SessionKey.of(firm, number);
         home = slotOn(0, onNews);
-        copies = IntStream.range(1, core.shards.length)
+        copies = IntStream.range(1, shards.length)
                 .mapToObj(shard -> slotOn(shard, onNews))
                 .toList();
     }
@@ -42,7 +42,7 @@ public final class NumberOwner {
             isToBeCopied = owner != null;
             return true;
         }
-        for (int i = 0; owner == null && i < copies.size() && !core.canReach(0); i++) {
+        for (int i = 0; owner == null && i < copies.size() && shards[0].replicas.primary() == null; i++) {
             owner = copies.get(i).isReady() ? copies.get(i).text() : null;
         }
         return owner != null;
@@ -72,14 +72,14 @@ public final class NumberOwner {
 
     /** Claims were kept on the first shard that was seeded with an instrument, or on a lower one. */
     private boolean areNotesCopied() {
-        int last = IntStream.range(0, core.shards.length)
-                .filter(shard -> !core.definitionsOf(shard).isSeeded()
-                        || core.definitionsOf(shard).wasSeededWithAnInstrument())
+        int last = IntStream.range(0, shards.length)
+                .filter(shard -> !shards[shard].rules.definitions.isSeeded()
+                        || shards[shard].rules.definitions.wasSeededWithAnInstrument())
                 .findFirst()
                 .orElse(0);
         for (int shard = 0; shard <= last; shard++) {
             RecordSlot slot = shard == 0 ? home : copies.get(shard - 1);
-            if (!core.definitionsOf(shard).isSeeded() || !slot.isReady()) {
+            if (!shards[shard].rules.definitions.isSeeded() || !slot.isReady()) {
                 return false;
             }
             awaitsNotes |= slot.record().firmHasFormerNotes();
@@ -88,6 +88,6 @@ public final class NumberOwner {
     }
 
     private RecordSlot slotOn(int shard, Runnable onNews) {
-        return new RecordSlot(core, shard, key, SessionValue.Slot.OWNER, onNews);
+        return new RecordSlot(shards[shard], key, SessionValue.Slot.OWNER, onNews);
     }
 }

@@ -1,15 +1,16 @@
 package halyard.gateway.session;
 
 import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.Caller;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.SessionAccess;
-import halyard.orders.Generation;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.PresenceEntry.Kind;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The connections of this core that have a generation or a grace period. Each {@link ShardLease} hears of their changes. */
 public final class Presence {
@@ -21,28 +22,9 @@ public final class Presence {
     /** A longer wait would keep a closed session in memory. */
     private static final long LONGEST_LOOK_NS = 2_000_000_000L;
 
-    /** What the primaries are told of a connection. It holds no {@link Session}, which would keep a closed connection's buffers. */
-    static final class Entry {
-        final long connection;
-        final int session;
-        final SessionAccess access;
+    private record Look(long dueNs, Connection connection) {}
 
-        Kind kind = Kind.OPEN;
-        long generation = Generation.NONE;
-        int graceMs;
-        /** Whether that period is to be put in force. If not, it only keeps one from running out. */
-        boolean asksForGuard;
-
-        private Entry(long connection, Session session) {
-            this.connection = connection;
-            this.session = session.key;
-            access = session.access;
-        }
-    }
-
-    private record Look(long dueNs, Session session) {}
-
-    private record Dismissal(Session session, EndCause cause, String reason) {}
+    private record Dismissal(Caller caller, EndCause cause, String reason) {}
 
     private final Loop loop;
     private final AwakeClock clock;
@@ -53,89 +35,106 @@ public final class Presence {
     private final Queue<Dismissal> dismissals = new ArrayDeque<>();
     private long lastConnection;
 
-    public Presence(Loop loop, AwakeClock clock, Shard[] shards) {
+    Presence(Loop loop, AwakeClock clock, Shard[] shards) {
         this.loop = loop;
         this.clock = clock;
         this.shards = shards;
     }
 
-    /** Call it when its generation, its grace period or its right to its number has changed. */
-    void onChanged(Session session) {
-        long generation = session.tenure.generation();
-        if (!session.isOpen() || (!session.tenure.isNumbered() && session.graceMs == 0)) {
-            return;
-        }
-        if (session.presence == null) {
-            session.presence = new Entry(++lastConnection, session);
-        }
-        Entry entry = session.presence;
-        if (entry.graceMs == 0 && session.graceMs != 0) {
-            entry.kind = Kind.PRESENT;
-            looks.add(new Look(clock.busyNs(), session));
-        }
-        entry.generation = generation;
-        entry.graceMs = session.graceMs;
-        // One that may have a FIX name's number must not give that name an option.
-        entry.asksForGuard = session.graceMs != 0 && session.tenure.mayAskForGuard() && session.hasItsNumber();
-        announce(entry);
-    }
-
-    public void onClosed(Session session) {
-        become(session, Kind.CLOSED);
-    }
-
-    /** It ends in the next turn, behind the rejects that have come with the news. */
-    void dismiss(Session session, EndCause cause, String reason) {
-        dismissals.add(new Dismissal(session, cause, reason));
-        loop.wake();
-    }
-
-    public void work() {
+    void work() {
         while (!dismissals.isEmpty()) {
             Dismissal dismissal = dismissals.remove();
-            if (dismissal.session.isOpen()) {
-                dismissal.session.end(dismissal.cause, dismissal.reason);
-            }
+            dismissal.caller.end(dismissal.cause, dismissal.reason);
         }
         while (!looks.isEmpty() && looks.element().dueNs <= clock.busyNs()) {
-            look(looks.remove().session);
+            looks.remove().connection.look();
         }
     }
 
-    private void look(Session session) {
-        if (session.isOpen()) {
-            long leftNs = session.client.responsiveForNs();
-            become(session, leftNs > 0 ? Kind.PRESENT : Kind.OPEN);
-            looks.add(new Look(
-                    clock.busyNs() + (leftNs > 0 ? Math.min(leftNs, LONGEST_LOOK_NS) : SILENT_LOOK_NS), session));
-        }
-    }
+    /** The shards hear nothing of one until its first {@link #update}. */
+    final class Connection {
+        private final Caller caller;
+        private final Client client;
+        private final SessionAccess access;
+        private @Nullable Attendance entry;
+        /** Its latest input reached this host no earlier, on the loop's clock. */
+        private long inputSinceNs = loop.nanoTime();
+        /** When that was read, on the awake clock. */
+        private long inputReadNs = clock.nowNs();
 
-    private void become(Session session, Kind kind) {
-        Entry entry = session.presence;
-        if (entry != null && entry.kind != kind) {
-            if (entry.kind == Kind.PRESENT) {
-                depart(session);
+        Connection(Caller caller, Client client, SessionAccess access) {
+            this.caller = caller;
+            this.client = client;
+            this.access = access;
+        }
+
+        void onInput(long sinceNs) {
+            inputSinceNs = sinceNs;
+            inputReadNs = clock.nowNs();
+        }
+
+        void update(long generation, int graceMs, boolean asksForGuard) {
+            if (entry == null) {
+                entry = new Attendance(++lastConnection, caller.key, access);
             }
-            entry.kind = kind;
+            if (entry.graceMs == 0 && graceMs != 0) {
+                entry.kind = Kind.PRESENT;
+                looks.add(new Look(clock.busyNs(), this));
+            }
+            entry.generation = generation;
+            entry.graceMs = graceMs;
+            entry.asksForGuard = asksForGuard;
             announce(entry);
         }
-    }
 
-    /** This gateway's pause counts as absence only if the client may have been gone by its end. */
-    private void depart(Session session) {
-        long nowNs = loop.nanoTime();
-        long leftNs = session.isOpen()
-                ? nowNs - clock.longPauseSince(session.inputReadNs)
-                : Math.min(nowNs, Math.max(clock.unreadSinceNs(nowNs), session.inputSinceNs));
-        for (Shard shard : shards) {
-            shard.lease.departures.add(session.key, session.graceMs, leftNs);
+        boolean isGuardedOn(Shard shard) {
+            return entry != null && shard.lease.hasGuardOf(entry);
         }
-    }
 
-    private void announce(Entry entry) {
-        for (Shard shard : shards) {
-            shard.lease.put(entry);
+        /** It ends in the next turn, behind the rejects that have come with the news. */
+        void dismiss(EndCause cause, String reason) {
+            dismissals.add(new Dismissal(caller, cause, reason));
+            loop.wake();
+        }
+
+        void close() {
+            become(Kind.CLOSED);
+        }
+
+        private void look() {
+            if (caller.isOpen()) {
+                long leftNs = client.responsiveForNs();
+                become(leftNs > 0 ? Kind.PRESENT : Kind.OPEN);
+                looks.add(new Look(
+                        clock.busyNs() + (leftNs > 0 ? Math.min(leftNs, LONGEST_LOOK_NS) : SILENT_LOOK_NS), this));
+            }
+        }
+
+        private void become(Kind kind) {
+            if (entry != null && entry.kind != kind) {
+                if (entry.kind == Kind.PRESENT) {
+                    depart(entry.graceMs);
+                }
+                entry.kind = kind;
+                announce(entry);
+            }
+        }
+
+        /** This gateway's pause counts as absence only if the client may have been gone by its end. */
+        private void depart(int graceMs) {
+            long nowNs = loop.nanoTime();
+            long leftNs = caller.isOpen()
+                    ? nowNs - clock.longPauseSince(inputReadNs)
+                    : Math.min(nowNs, Math.max(clock.unreadSinceNs(nowNs), inputSinceNs));
+            for (Shard shard : shards) {
+                shard.lease.departures.add(caller.key, graceMs, leftNs);
+            }
+        }
+
+        private void announce(Attendance changed) {
+            for (Shard shard : shards) {
+                shard.lease.put(changed);
+            }
         }
     }
 }

@@ -1,5 +1,8 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.Caller;
+import halyard.gateway.base.Position;
 import halyard.gateway.queries.SessionRecords;
 import halyard.orders.Generation;
 import halyard.orders.SessionRecord;
@@ -12,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordSlot {
     private static final long RETRY_NS = 20_000_000;
 
-    private final GatewayCore core;
+    private final AwakeClock clock;
     private final SessionRecords records;
     private final int session;
     private final SessionValue.Slot slot;
@@ -21,24 +24,23 @@ public final class RecordSlot {
     private long freshPosition;
     private boolean isAsking;
     private long retryNs = Long.MIN_VALUE;
-    private long writtenAt = Session.NO_POSITION;
+    private long writtenAt = Position.NONE;
     private boolean metFullDisk;
 
     /** {@code onNews} is called from inside the core. */
-    RecordSlot(GatewayCore core, int shard, int session, SessionValue.Slot slot, Runnable onNews) {
-        this.core = core;
+    RecordSlot(Shard shard, int session, SessionValue.Slot slot, Runnable onNews) {
+        clock = shard.context.clock();
         this.session = session;
         this.slot = slot;
         this.onNews = onNews;
-        records = core.shards[shard].records;
+        records = shard.records;
     }
 
     /** One whose first reading has all that was written before now. It is of no use once {@code asker} has ended. */
-    public static RecordSlot fresh(
-            GatewayCore core, Session asker, int shard, int session, SessionValue.Slot slot, Runnable onNews) {
-        var made = new RecordSlot(core, shard, session, slot, onNews);
+    public static RecordSlot fresh(Shard shard, Caller asker, int session, SessionValue.Slot slot, Runnable onNews) {
+        var made = new RecordSlot(shard, session, slot, onNews);
         made.isAsking = true;
-        core.shards[shard].fresh.await(asker.reports(shard), position -> {
+        shard.reports.fresh.await(() -> !asker.isOpen(), position -> {
             made.freshPosition = position;
             made.read();
         });
@@ -47,7 +49,7 @@ public final class RecordSlot {
 
     /** Reads the record if it must. Returns whether it is known, and {@link #write} may be called. */
     public boolean isReady() {
-        if (isAsking || core.awakeNs() < retryNs) {
+        if (isAsking || clock.nowNs() < retryNs) {
             return false;
         }
         if (record == null) {
@@ -91,7 +93,7 @@ public final class RecordSlot {
         return generation != Generation.NONE && record().versionOf(SessionValue.Slot.GENERATION) > generation;
     }
 
-    /** The position of the last value that this object has written, or {@link Session#NO_POSITION}. */
+    /** The position of the last value that this object has written, or {@link Position#NONE}. */
     public long writtenAt() {
         return writtenAt;
     }
@@ -152,6 +154,6 @@ public final class RecordSlot {
     }
 
     private void pause() {
-        retryNs = core.awakeNs() + RETRY_NS;
+        retryNs = clock.nowNs() + RETRY_NS;
     }
 }

@@ -1,6 +1,7 @@
 package halyard.gateway.session;
 
 import halyard.gateway.base.AwakeClock;
+import halyard.gateway.base.Caller;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,12 +30,12 @@ public final class SessionTicks {
     private final ArrayDeque<Timer> withThisTurn = new ArrayDeque<>();
     private long nextSlot;
 
-    public SessionTicks(AwakeClock clock) {
+    SessionTicks(AwakeClock clock) {
         this.clock = clock;
     }
 
     /** Returns whether more are due. */
-    public boolean work() {
+    boolean work() {
         for (Timer timer; (timer = withThisTurn.poll()) != null; ) {
             timer.isWithThisTurn = false;
             timer.tick();
@@ -52,23 +53,25 @@ public final class SessionTicks {
         return false;
     }
 
-    Timer start(Session session) {
-        var timer = new Timer(session);
+    Timer start(Caller caller, Runnable onTick) {
+        var timer = new Timer(caller, onTick);
         timer.schedule();
         return timer;
     }
 
     /** One session's. Putting its tick off only changes a field: the wheel finds that out when the old time comes. */
     public final class Timer {
-        private final Session session;
+        private final Caller caller;
+        private final Runnable onTick;
         private long tickedNs = clock.busyNs();
         private long dueNs = tickedNs + INTERVAL_NS;
         private long slot;
         private boolean isPolled;
         private boolean isWithThisTurn;
 
-        private Timer(Session session) {
-            this.session = session;
+        private Timer(Caller caller, Runnable onTick) {
+            this.caller = caller;
+            this.onTick = onTick;
         }
 
         /** The client gets a frame in this turn. */
@@ -112,7 +115,7 @@ public final class SessionTicks {
         }
 
         private boolean onSlot() {
-            if (slot != nextSlot || !session.isOpen()) {
+            if (slot != nextSlot || !caller.isOpen()) {
                 return false;
             }
             boolean isDue = dueNs - clock.busyNs() < SLOT_NS;
@@ -126,8 +129,8 @@ public final class SessionTicks {
         private void tick() {
             tickedNs = clock.busyNs();
             dueNs = tickedNs + (isPolled ? POLLED_INTERVAL_NS : INTERVAL_NS);
-            if (session.isOpen()) {
-                session.tick();
+            if (caller.isOpen()) {
+                onTick.run();
             }
         }
 

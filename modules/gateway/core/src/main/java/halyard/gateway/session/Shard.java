@@ -4,6 +4,8 @@ import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.gateway.base.Context;
+import halyard.gateway.directory.Instruments;
+import halyard.gateway.directory.Logins;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.orders.Acks;
 import halyard.gateway.orders.Dispatch;
@@ -11,14 +13,14 @@ import halyard.gateway.orders.Lookups;
 import halyard.gateway.orders.MassCancels;
 import halyard.gateway.orders.Router;
 import halyard.gateway.orders.SessionOrderQueue;
-import halyard.gateway.queries.Barriers;
-import halyard.gateway.queries.FreshRounds;
 import halyard.gateway.queries.Queries;
+import halyard.gateway.queries.RankSearch;
 import halyard.gateway.queries.Ranks;
 import halyard.gateway.queries.SessionRecords;
-import halyard.gateway.reports.CursorCheck;
-import halyard.gateway.reports.LatestSequences;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.reports.Rewind;
 import halyard.gateway.reports.Scan;
+import halyard.gateway.reports.ShardReports;
 import halyard.gateway.reports.Streams;
 import halyard.gateway.uplink.EventFilter;
 import halyard.gateway.uplink.RepeatedGroup;
@@ -28,26 +30,40 @@ import halyard.gateway.uplink.Replicas;
 import halyard.orders.Control;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
-import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.runtime.AckStage;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 
 /** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
 public final class Shard implements ReplicaListener, Scan.Observer {
+    /** Hears what concerns the whole core. */
+    interface Listener {
+        /** Whether the session has a connection here. */
+        boolean isConnected(int session);
+
+        void onRules();
+
+        /** The stream shows that a program has taken a session. */
+        void onSuccession(int shard, int session, long generation);
+
+        void onControl(Shard shard, EventReader event);
+
+        /** See {@link ReplicaListener#onHolder}. */
+        void onHolder(int shard, int session, long generation);
+    }
+
     public final int index;
     final EventFilter eventFilter;
     public final Replicas replicas;
     public final Queries queries;
-    public final FreshRounds fresh;
     public final SessionRecords records;
-    /** Only shard 0 gives any. */
-    public final Ranks ranks;
 
-    public final Barriers barriers;
     public final SessionOrderQueue sessionOrderQueue;
 
     public final ShardLease lease;
@@ -56,55 +72,55 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final MassCancels massCancels;
     public final ShardRules rules;
     public final Streams streams;
-    public final LatestSequences sequences;
-    public final CursorCheck cursors;
+    public final ShardReports reports;
     public final Acks acks;
 
-    private final Context context;
-    private final NamedSessions sessions;
-    private final Runnable onRules;
-    private final BiConsumer<Shard, EventReader> onControl;
+    final Context context;
+    private final Listener listener;
+
+    /** Only shard 0 gives any. */
+    private final Ranks ranks;
 
     private final EventBlock blocks = new EventBlock();
+    /** Of the latest entry that this gateway knows of. */
     private long lastStampMicros;
+
     private int era;
     private long trailsWholeFrom = Long.MAX_VALUE;
     private int latestEra;
 
     /** Replicas in an era before {@code era} are not believed. */
-    Shard(
-            Context context,
-            int index,
-            int era,
-            NamedSessions sessions,
-            Runnable onRules,
-            BiConsumer<Shard, EventReader> onControl) {
-        this.onControl = onControl;
-        this.onRules = onRules;
+    Shard(Context context, int index, int era, Logins logins, Instruments instruments, Listener listener) {
+        this.listener = listener;
         this.context = context;
-        this.sessions = sessions;
 
         this.index = index;
         this.era = era;
         latestEra = era;
         eventFilter = new EventFilter();
         replicas = new Replicas(context, index, eventFilter, this);
-        queries = new Queries(context, index, replicas);
-        fresh = new FreshRounds(queries);
+        queries = new Queries(context, replicas);
+
         records = new SessionRecords(context.loop(), queries);
-        rules = new ShardRules(context, index);
+        rules = new ShardRules(context, instruments, replicas);
         sessionOrderQueue = new SessionOrderQueue();
         lease = new ShardLease(context, records);
         ranks = new Ranks(context.loop(), queries, replicas);
-        barriers = new Barriers(this);
+
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch);
-        acks = new Acks(context, this, dispatch, sessions);
+        acks = new Acks(context, this, dispatch, listener::isConnected);
         massCancels = new MassCancels(context, this);
         lookups = new Lookups(context, replicas);
-        sequences = new LatestSequences(context, index, queries);
-        streams = new Streams(context, queries, records, eventFilter, rules, this, acks::onLateAck);
-        cursors = new CursorCheck(context, this, queries);
+
+        streams = new Streams(context, logins, queries, records, eventFilter, rules, this, acks::onLateAck);
+        reports = new ShardReports(context, instruments, rules, queries, streams);
+    }
+
+    /** See {@link RankSearch#start}. */
+    public static RankSearch findRank(Shard[] all, int session, BooleanSupplier isWanted, LongConsumer listener) {
+        return RankSearch.start(
+                all[0].ranks, Arrays.stream(all).map(shard -> shard.records).toList(), session, isWanted, listener);
     }
 
     /** Events before this position may lack the latest ID of an order that was amended under 0.1.0. */
@@ -150,10 +166,10 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         long backlogNs = router.work();
         lookups.work();
         queries.work();
-        sequences.work(streams.position());
-        long waitNs = Math.min(backlogNs, Math.min(cursors.work(), streams.work()));
+
+        long waitNs = Math.min(backlogNs, reports.work());
         records.work();
-        waitNs = Math.min(waitNs, Math.min(ranks.work(), barriers.work()));
+        waitNs = Math.min(waitNs, ranks.work());
         lease.work(replicas.primary());
         replicas.flushAttempts();
         return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
@@ -163,8 +179,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public void onReplicaChanged(ReplicaLink replica) {
         // The stream must start before any attempt is sent, or an attempt could be sequenced unseen.
         if (!streams.isStarted() && replica.isServing()) {
-            streams.start(replica.position, replica.historyOffset);
-            sequences.start(replica.position);
+            reports.start(replica.position, replica.historyOffset);
         }
         if (replica.isServing() && replica.position >= streams.position()) {
             lastStampMicros = replica.booksMicros;
@@ -248,7 +263,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
 
     @Override
     public void onHolder(int session, long generation) {
-        sessions.of(session).forEach(connection -> connection.tenure.onHolder(index, generation));
+        listener.onHolder(index, session, generation);
         massCancels.onHolder(session, generation);
         lease.onHolder(session, generation);
     }
@@ -281,7 +296,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     @Override
     public void onRules(long position, int lastRetiredInstrument, List<Setting> settings) {
         rules.onRules(position, lastRetiredInstrument, settings);
-        onRules.run();
+        listener.onRules();
     }
 
     @Override
@@ -294,14 +309,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         queries.onAnswer(header, frame);
     }
 
-    /** Whether this gateway would have heard of a definition that is not brand new. */
-    public boolean knowsRules() {
-        return rules.isKnown() && replicas.isCurrent();
-    }
-
-    /** Of the latest entry that this gateway knows of. */
-    public long lastStampMicros() {
-        return lastStampMicros;
+    /** Empty unless a cut that is known affects the cursor. */
+    Optional<Rewind> rewindOf(Cursor cursor) {
+        return Rewind.of(cursor, reports.cursors.cuts.soFar(), lastStampMicros + 1);
     }
 
     /** The time of day by which to judge expiries, so that one gateway's wrong clock changes no answer. */
@@ -319,21 +329,17 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public void onEvent(EventReader event, DirectBuffer buffer, int start) {
         if (event.kind == EventKind.CONTROL) {
             if (event.control instanceof Control.SetSessionValues successions) {
-                successions.values().forEach(this::onSuccession);
+                successions
+                        .values()
+                        .forEach(program -> listener.onSuccession(index, program.session(), program.version()));
             }
             massCancels.onEvent(event);
-            onControl.accept(this, event);
+            listener.onControl(this, event);
             return;
         }
         acks.onEvent(event, buffer, start, streams);
         if (event.endsStep) {
-            sequences.onSequenced(event.action.instrument, event.result.sequence);
-        }
-    }
-
-    private void onSuccession(SessionValue program) {
-        for (Session connection : List.copyOf(sessions.of(program.session()))) {
-            connection.tenure.onSuccession(index, program.version());
+            reports.sequences.onSequenced(event.action.instrument, event.result.sequence);
         }
     }
 }

@@ -27,7 +27,7 @@ public final class ShardLease {
 
     /** One connection, as this shard knows it. */
     private static final class Member {
-        final Presence.Entry entry;
+        final Attendance entry;
 
         /** The period that it has asked for, or 0. */
         int askedMs;
@@ -42,7 +42,7 @@ public final class ShardLease {
 
         boolean isUntold;
 
-        Member(Presence.Entry entry) {
+        Member(Attendance entry) {
             this.entry = entry;
         }
     }
@@ -69,7 +69,7 @@ public final class ShardLease {
         this.context = context;
     }
 
-    void put(Presence.Entry entry) {
+    void put(Attendance entry) {
         Member member = byConnection.computeIfAbsent(entry.connection, (long absent) -> new Member(entry));
         if (entry.asksForGuard && (entry.graceMs != member.askedMs || entry.generation > member.holder)) {
             member.askedMs = entry.graceMs;
@@ -87,7 +87,7 @@ public final class ShardLease {
     }
 
     /** Whether the journal has this connection's period, as far as the primary has said. */
-    boolean hasGuardOf(Presence.Entry entry) {
+    boolean hasGuardOf(Attendance entry) {
         Member member = byConnection.get(entry.connection);
         return member != null && member.isGuarded;
     }
@@ -231,7 +231,7 @@ public final class ShardLease {
     }
 
     private static PresenceEntry describe(Member member) {
-        Presence.Entry entry = member.entry;
+        Attendance entry = member.entry;
         boolean asks = member.isOwed || (entry.asksForGuard && entry.kind == Kind.PRESENT);
         return new PresenceEntry(
                 entry.kind,

@@ -1,14 +1,19 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.Caller;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.queries.RankSearch;
+import halyard.gateway.queries.SessionRecords;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.AttemptTags;
 import halyard.orders.Generation;
 import halyard.orders.Origin;
 import halyard.orders.RejectCause;
-import halyard.orders.SessionKey;
+import halyard.orders.SessionValue;
+import halyard.orders.Setting;
+import halyard.runtime.Loop;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +52,12 @@ public final class Tenure {
 
     private static final String LATER_CONNECTION = "a later connection has the session";
 
-    private final GatewayCore core;
-    private final Session session;
+    private final Loop loop;
+    private final Shard[] shards;
+    private final Caller caller;
+    private final Client client;
+    private final SessionStart start;
+    private final Presence.Connection presence;
 
     /** By shard: whether the stream has shown an action of this very connection as the holder's. */
     private final boolean[] isSeenToHold;
@@ -60,15 +69,22 @@ public final class Tenure {
     private long offer = Generation.NONE;
     private long generation = Generation.NONE;
     private LogonPositions logonPositions = LogonPositions.NONE;
+    /** For cancel-on-disconnect, or 0. */
+    private int graceMs;
+
     private boolean isAnswered;
     private boolean hasSpokenSinceAnswer;
     private boolean isStated;
 
-    Tenure(GatewayCore core, Session session) {
-        this.core = core;
-        this.session = session;
-        isSeenToHold = new boolean[core.shards.length];
-        programName = AttemptTags.wide(core.context.loop().random());
+    Tenure(Loop loop, Shard[] shards, Caller caller, Client client, SessionStart start, Presence.Connection presence) {
+        this.loop = loop;
+        this.shards = shards;
+        this.caller = caller;
+        this.client = client;
+        this.start = start;
+        this.presence = presence;
+        isSeenToHold = new boolean[shards.length];
+        programName = AttemptTags.wide(loop.random());
     }
 
     /** A program that gives all its connections one name knows their actions for its own. Otherwise each has a name to itself. */
@@ -87,7 +103,7 @@ public final class Tenure {
     }
 
     public Origin originOf(Action sequenced) {
-        if (sequenced.session != session.key) {
+        if (sequenced.session != caller.key) {
             return Origin.OTHER;
         }
         if (sequenced.sender != Action.UNNAMED) {
@@ -98,21 +114,21 @@ public final class Tenure {
 
     /** Call it as a connection logs on. */
     public void begin(Claim itsClaim) {
-        if (SessionKey.number(session.key) == 0) {
+        if (!caller.isNamed()) {
             return;
         }
         claim = itsClaim;
-        state = switch (claim) {
-            case SHARES -> State.SHARING;
-            case BRINGS_OWN -> State.AWAITING_OWN;
-            case WANTS_OFFER, LEAVES_TO_GATEWAY -> State.RANKING;
-        };
+        enter(
+                switch (claim) {
+                    case SHARES -> State.SHARING;
+                    case BRINGS_OWN -> State.AWAITING_OWN;
+                    case WANTS_OFFER, LEAVES_TO_GATEWAY -> State.RANKING;
+                });
         if (state == State.RANKING) {
-            if (session.client.keepsCursors()) {
-                session.start.awaitOffer(claim == Claim.LEAVES_TO_GATEWAY);
+            if (client.keepsCursors()) {
+                start.awaitOffer(claim == Claim.LEAVES_TO_GATEWAY);
             }
-            search = RankSearch.start(
-                    core.shards, session.key, () -> state == State.RANKING && session.isOpen(), this::onRank);
+            search = Shard.findRank(shards, caller.key, () -> state == State.RANKING && caller.isOpen(), this::onRank);
         }
     }
 
@@ -120,10 +136,10 @@ public final class Tenure {
     public void onAnswer() {
         isAnswered = true;
         if (state == State.RANKING) {
-            logonPositions = LogonPositions.of(core.shards);
+            logonPositions = LogonPositions.of(shards);
         }
         if (state == State.OFFERED && claim == Claim.WANTS_OFFER) {
-            session.client.onOffer(offer);
+            client.onOffer(offer);
         }
     }
 
@@ -132,10 +148,10 @@ public final class Tenure {
         if (state == State.UNCONNECTED || state == State.SHARING || isStated) {
             return "a connection has one generation, and a sharer or session 0 has none";
         }
-        String problem = Generation.problem(stated, core.wallMicros());
+        String problem = Generation.problem(stated, loop.wallMicros());
         if (problem == null && state != State.PASSED) {
             isStated = true;
-            session.start.onOffer();
+            start.onOffer();
             number(stated);
         }
         return problem;
@@ -170,10 +186,6 @@ public final class Tenure {
         return state == State.AWAITING_OWN;
     }
 
-    boolean isNumbered() {
-        return state == State.NUMBERED;
-    }
-
     /** If not, its orders leave the session's cancel-on-disconnect as it is. */
     public boolean isConnection() {
         return state != State.UNCONNECTED;
@@ -200,11 +212,11 @@ public final class Tenure {
     /** Hears that a shard has journaled a generation of its session. */
     public void onHolder(int shard, long holder) {
         if (state == State.NUMBERED && generation < holder) {
-            state = State.PASSED;
-            if (isStated && session.isOpen()) {
-                session.client.onLaterGeneration(shard, holder);
+            enter(State.PASSED);
+            if (isStated && caller.isOpen()) {
+                client.onLaterGeneration(shard, holder);
             }
-            core.presence.dismiss(session, EndCause.SUPERSEDED, LATER_CONNECTION);
+            presence.dismiss(EndCause.SUPERSEDED, LATER_CONNECTION);
         }
     }
 
@@ -212,8 +224,8 @@ public final class Tenure {
     public void onSuccession(int shard, long holder) {
         if (holder > generation && !Generation.areOfOneProgram(holder, generation)) {
             onHolder(shard, holder);
-            if (state == State.PASSED && session.isOpen()) {
-                session.end(EndCause.SUPERSEDED, LATER_CONNECTION);
+            if (state == State.PASSED) {
+                caller.end(EndCause.SUPERSEDED, LATER_CONNECTION);
             }
         }
     }
@@ -225,9 +237,55 @@ public final class Tenure {
         }
     }
 
-    /** Whether its request for cancel-on-disconnect may go to the shards. While it has no rank, that is a sharer's. */
-    boolean mayAskForGuard() {
-        return state == State.SHARING || state == State.NUMBERED || (state == State.RANKING && hasSpokenSinceAnswer);
+    /**
+     * Has the session's orders cancelled once it has been connected nowhere for this long. Call it before the first
+     * order. Returns why that can't be done, or null.
+     */
+    public @Nullable String cancelOnDisconnect(long periodMs) {
+        String problem =
+                caller.isNamed() ? Setting.Guard.problem(periodMs) : "session 0 has no orders to cancel on disconnect";
+        if (problem == null && caller.isOpen()) {
+            graceMs = (int) periodMs;
+            onUse();
+            announce();
+        }
+        return problem;
+    }
+
+    public int graceMs() {
+        return graceMs;
+    }
+
+    /** Whether the shard has confirmed this connection's cancel-on-disconnect, and is in reach. */
+    public boolean isGuardedOn(int shard) {
+        return graceMs != 0 && presence.isGuardedOn(shards[shard]) && shards[shard].replicas.primary() != null;
+    }
+
+    /** For a client that has no barriers. It tries until each shard has its generation or a higher one. */
+    public void claimAllShards() {
+        Arrays.stream(shards).forEach(this::claimShard);
+    }
+
+    /** Has its generation journaled. Behind that entry, the shard takes only cancels from earlier ones. */
+    void journalOn(Shard shard, SessionRecords.Listener listener) {
+        shard.records.write(SessionValue.generation(caller.key, generation), record -> {
+            if (record != null) {
+                onHolder(shard.index, record.versionOf(SessionValue.Slot.GENERATION));
+            }
+            listener.onRecord(record);
+        });
+    }
+
+    /** Call it when its generation, its grace period or its right to its number has changed. */
+    void announce() {
+        if (caller.isOpen() && (state == State.NUMBERED || graceMs != 0)) {
+            // While it has no rank, its request is a sharer's.
+            boolean mayAsk = state == State.SHARING
+                    || state == State.NUMBERED
+                    || (state == State.RANKING && hasSpokenSinceAnswer);
+            // One that may have a FIX name's number must not give that name an option.
+            presence.update(generation, graceMs, graceMs != 0 && mayAsk && !caller.is(Caller.CLAIMING));
+        }
     }
 
     void onInput() {
@@ -236,33 +294,49 @@ public final class Tenure {
         }
         hasSpokenSinceAnswer = true;
         if (state == State.OFFERED && claim == Claim.LEAVES_TO_GATEWAY) {
-            state = State.LISTENING;
+            enter(State.LISTENING);
             generation = offer;
         }
-        if (session.graceMs != 0) {
+        if (graceMs != 0) {
             onUse();
-            core.presence.onChanged(session);
+            announce();
         }
+    }
+
+    private void claimShard(Shard shard) {
+        if (caller.isOpen()) {
+            onUse();
+            journalOn(shard, record -> {
+                if (record == null || record.versionOf(SessionValue.Slot.GENERATION) < generation) {
+                    shard.records.retryLater(this, () -> claimShard(shard));
+                }
+            });
+        }
+    }
+
+    private void enter(State next) {
+        state = next;
+        caller.set(Caller.UNRANKED, next != State.SHARING && next != State.NUMBERED);
     }
 
     private void onRank(long rank) {
         if (isAnswered && claim == Claim.LEAVES_TO_GATEWAY) {
             // It has no way to show that it outlived this rank, which may be above its own next connection's.
-            core.presence.dismiss(session, EndCause.UNAVAILABLE, "shard 0 is back; log on again to place orders");
+            presence.dismiss(EndCause.UNAVAILABLE, "shard 0 is back; log on again to place orders");
             return;
         }
-        state = State.OFFERED;
-        offer = Generation.firstOf(rank, core.context.loop().random());
+        enter(State.OFFERED);
+        offer = Generation.firstOf(rank, loop.random());
         if (isAnswered) {
-            session.client.onOffer(offer);
+            client.onOffer(offer);
         } else {
-            session.start.onOffer();
+            start.onOffer();
         }
     }
 
     private void number(long itsGeneration) {
-        state = State.NUMBERED;
+        enter(State.NUMBERED);
         generation = itsGeneration;
-        core.presence.onChanged(session);
+        announce();
     }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 
 /** One instrument's {@link TradeSummary}. Any thread may read it, and the keeper builds the next. */
 public final class InstrumentTrades {
-    public static final int TRADES_KEPT = 100;
 
     /** More are kept until {@link #age} has seen them published so many times, so that a stream misses none of a burst. */
     static final int FRESH_ROUNDS = 3;
@@ -84,12 +83,12 @@ public final class InstrumentTrades {
     }
 
     int freshCount() {
-        return Math.max(0, netTrades - TRADES_KEPT);
+        return Math.max(0, netTrades - TradeSummary.TRADES_KEPT);
     }
 
     void trimThrough(long sequence) {
         int before = tape.size();
-        while (netTrades > TRADES_KEPT && tape.getFirst().sequence <= sequence) {
+        while (netTrades > TradeSummary.TRADES_KEPT && tape.getFirst().sequence <= sequence) {
             netTrades -= tape.removeFirst().netTrades();
             tape.getFirst().older = null;
         }

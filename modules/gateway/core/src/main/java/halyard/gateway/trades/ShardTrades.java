@@ -1,9 +1,8 @@
 package halyard.gateway.trades;
 
-import halyard.gateway.feed.FeedHub;
+import halyard.gateway.base.Position;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.session.Session;
 import halyard.orders.FeedNotice;
 import halyard.orders.Sharding;
 import halyard.orders.TradeId;
@@ -26,10 +25,10 @@ public final class ShardTrades {
     /** All that it needs to go on after a restart. */
     public record Saved(Cursor cursor, TradeBoard.Origin origin, Map<Integer, TradeSummary> summaries) {}
 
-    private final FeedHub hub;
     private final TradeBoard board;
     private final Loop loop;
     private final int shard;
+    private final TradeBoard.Limits limits;
     /** The instruments that may be owed a {@link Repricing}, in the order of their turns. */
     private final Set<Integer> unpriced = new LinkedHashSet<>();
 
@@ -47,11 +46,11 @@ public final class ShardTrades {
     private long freshCount;
     private int fillIndex;
 
-    public ShardTrades(FeedHub hub, Loop loop, int shard) {
-        this.hub = hub;
+    public ShardTrades(TradeBoard board, Loop loop, int shard) {
+        this.board = board;
         this.loop = loop;
         this.shard = shard;
-        board = hub.trades;
+        limits = board.limits;
     }
 
     public void restore(Saved saved) {
@@ -75,7 +74,7 @@ public final class ShardTrades {
     /** Returns where its feed must start, on a shard that now stands at that position. */
     public Cursor begin(long shardPosition, int shardEra) {
         if (!hasPlace) {
-            long after = Math.max(0, shardPosition - hub.settings.lookBackPositions());
+            long after = Math.max(0, shardPosition - limits.lookBackPositions());
             moveTo(new Cursor(shard, after, 0, shardEra, after));
             setOrigin(new TradeBoard.Origin(after, after == 0 ? 0 : UNKNOWN));
         }
@@ -89,7 +88,7 @@ public final class ShardTrades {
 
     /** Its feed has ended. */
     public void pause() {
-        board.setPosition(shard, Session.NO_POSITION);
+        board.setPosition(shard, Position.NONE);
     }
 
     /** What it has may be of a history that was lost. */
@@ -103,8 +102,8 @@ public final class ShardTrades {
     /** Its feed has come this far. */
     public void advance(long feedPosition, int feedEra, int instrumentCount) {
         board.setMaxMinutes((int)
-                Math.max(1, Math.min(MINUTES_A_DAY, hub.settings.candles() / Math.max(1, instrumentCount))));
-        if (feedPosition == Session.NO_POSITION) {
+                Math.max(1, Math.min(MINUTES_A_DAY, limits.candles() / Math.max(1, instrumentCount))));
+        if (feedPosition == Position.NONE) {
             return;
         }
         position = feedPosition;
@@ -192,7 +191,7 @@ public final class ShardTrades {
 
     /** The oldest go first, since steady viewers have had those. */
     private void makeRoom() {
-        long wanted = hub.settings.freshTrades() * 3 / 4;
+        long wanted = limits.freshTrades() * 3 / 4;
         for (int round = 0; round < InstrumentTrades.FRESH_ROUNDS && freshCount > wanted; round++) {
             trim();
         }
@@ -219,7 +218,7 @@ public final class ShardTrades {
                     board.maxMinutes());
             if (seen <= pastEnd) {
                 trades.trimThrough(sequence);
-            } else if (trades.freshCount() > 0 && ++freshCount > hub.settings.freshTrades()) {
+            } else if (trades.freshCount() > 0 && ++freshCount > limits.freshTrades()) {
                 makeRoom();
             }
         }
@@ -253,6 +252,6 @@ public final class ShardTrades {
 
     private Stream<Map.Entry<Integer, InstrumentTrades>> own() {
         return board.all().entrySet().stream()
-                .filter(entry -> Sharding.shardOf(entry.getKey(), hub.shardCount) == shard);
+                .filter(entry -> Sharding.shardOf(entry.getKey(), board.shardCount) == shard);
     }
 }

@@ -1,6 +1,6 @@
 package halyard.gateway.trades;
 
-import halyard.gateway.session.Session;
+import halyard.gateway.base.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,6 +9,18 @@ import java.util.stream.LongStream;
 
 /** Where a node's threads find each instrument's trades. The keeper records them once anyone has asked. Safe from any thread. */
 public final class TradeBoard {
+    /**
+     * How much it holds.
+     *
+     * @param freshTrades of each shard, for viewers, beyond those that each instrument always keeps
+     * @param candles of all instruments
+     * @param lookBackPositions how much of each shard's history is read, by a node that has no trades stored
+     */
+    public record Limits(long freshTrades, long candles, long lookBackPositions) {}
+
+    public final Limits limits;
+    final int shardCount;
+
     /** It has every trade of a shard after the position, and from the time on. Both are 0 if it has all that there ever were. */
     public record Origin(long position, long timeMicros) {
         static final Origin START = new Origin(0, 0);
@@ -21,10 +33,12 @@ public final class TradeBoard {
     private volatile boolean isWanted;
     private volatile int maxMinutes = 1;
 
-    public TradeBoard(int shardCount, Runnable wakeKeeper) {
+    public TradeBoard(int shardCount, Limits limits, Runnable wakeKeeper) {
+        this.shardCount = shardCount;
+        this.limits = limits;
         this.wakeKeeper = wakeKeeper;
         positions = new AtomicLongArray(
-                LongStream.generate(() -> Session.NO_POSITION).limit(shardCount).toArray());
+                LongStream.generate(() -> Position.NONE).limit(shardCount).toArray());
     }
 
     /** Has the keeper record from now on, and bring its positions up to date. */
@@ -41,7 +55,7 @@ public final class TradeBoard {
         return byInstrument.computeIfAbsent(instrument, absent -> new InstrumentTrades());
     }
 
-    /** A summary that is read after this call has all up to here. {@link Session#NO_POSITION} while the past is being read. */
+    /** A summary that is read after this call has all up to here. {@link Position#NONE} while the past is being read. */
     public long position(int shard) {
         return positions.get(shard);
     }

@@ -104,7 +104,7 @@ public record TradeFile(Path path, long venueId) {
         var tape = new ArrayDeque<TapeEntry>();
         int netTrades = 0;
         for (TapeEntry entry = summary.newest();
-                entry != null && netTrades < InstrumentTrades.TRADES_KEPT;
+                entry != null && netTrades < TradeSummary.TRADES_KEPT;
                 entry = entry.older) {
             tape.addFirst(entry);
             netTrades += entry.netTrades();

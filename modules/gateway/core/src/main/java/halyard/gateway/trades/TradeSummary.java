@@ -25,6 +25,8 @@ public record TradeSummary(
         Map<CallKind, Official> officialPrices,
         Renderings renderings) {
 
+    public static final int TRADES_KEPT = 100;
+
     /** A call's price, and when the call ended. */
     public record Official(long price, long timeMicros) {}
 
@@ -95,7 +97,7 @@ public record TradeSummary(
     /** It still holds every trade after this position, if it was given every one after {@code origin}. */
     public long heldAfter(long origin) {
         List<TapeEntry> held = newestFirst().toList();
-        if (held.size() < InstrumentTrades.TRADES_KEPT) {
+        if (held.size() < TRADES_KEPT) {
             return origin;
         }
         TapeEntry oldest = held.get(held.size() - 1);

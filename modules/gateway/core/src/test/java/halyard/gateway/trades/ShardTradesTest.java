@@ -38,7 +38,7 @@ class ShardTradesTest {
     private Consumer<FeedUpdate> reader = update -> this.trades.onUpdate(update);
     private final UpdateBuilder builder = new UpdateBuilder();
     private FeedHub hub = new FeedHub(FeedSettings.TINY, 1);
-    private ShardTrades trades = new ShardTrades(hub, loop, 0);
+    private ShardTrades trades = new ShardTrades(hub.trades, loop, 0);
 
     ShardTradesTest() {
         trades.begin(0, 0);
@@ -120,11 +120,11 @@ class ShardTradesTest {
     @Test
     void aStretchBeginsAfterASequenceNumberWhoseTradesArePartlyGone() {
         trade(4, 0, true, 10, 10);
-        trade(7, 0, true, LongStream.range(1, InstrumentTrades.TRADES_KEPT).toArray());
+        trade(7, 0, true, LongStream.range(1, TradeSummary.TRADES_KEPT).toArray());
         letSecondsPass(3);
 
         assertThat(summary().after(1).firstSequence()).isEqualTo(5);
-        assertThat(summary().after(1).entries()).hasSize(InstrumentTrades.TRADES_KEPT - 1);
+        assertThat(summary().after(1).entries()).hasSize(TradeSummary.TRADES_KEPT - 1);
     }
 
     @Test
@@ -139,7 +139,7 @@ class ShardTradesTest {
     @Test
     void aViewerGetsEveryTradeOfALargeUncross() {
         hub = new FeedHub(FeedSettings.ofGateway(512 << 20, 4), 1);
-        trades = new ShardTrades(hub, loop, 0);
+        trades = new ShardTrades(hub.trades, loop, 0);
         trades.begin(0, 0);
         trade(1, loop.wallMicros(), true, 10);
 
@@ -155,7 +155,7 @@ class ShardTradesTest {
         letSecondsPass(2);
         assertThat(summary().after(1).entries()).hasSize(300);
         letSecondsPass(1);
-        assertThat(summary().after(1).entries()).hasSize(InstrumentTrades.TRADES_KEPT);
+        assertThat(summary().after(1).entries()).hasSize(TradeSummary.TRADES_KEPT);
     }
 
     @Test
@@ -176,7 +176,7 @@ class ShardTradesTest {
         trade(1, 0, true, LongStream.rangeClosed(1, 5000).toArray());
 
         assertThat(summary().newestFirst().count())
-                .isLessThanOrEqualTo(InstrumentTrades.TRADES_KEPT + FeedSettings.TINY.logBytes() / 100);
+                .isLessThanOrEqualTo(TradeSummary.TRADES_KEPT + FeedSettings.TINY.logBytes() / 100);
     }
 
     @Test
@@ -215,7 +215,7 @@ class ShardTradesTest {
         file.write(List.of(trades.save().orElseThrow()));
 
         hub = new FeedHub(FeedSettings.TINY, 1);
-        trades = new ShardTrades(hub, loop, 0);
+        trades = new ShardTrades(hub.trades, loop, 0);
         trades.restore(file.read().get(0));
         assertThat(trades.begin(9_000_000, 0)).isEqualTo(new Cursor(0, 2, 0));
         assertThat(summary().lastPrice()).isEqualTo(12);
@@ -265,7 +265,7 @@ class ShardTradesTest {
             if (sequence % 100 == 0) {
                 file.write(List.of(trades.save().orElseThrow()));
                 hub = new FeedHub(FeedSettings.TINY, 1);
-                trades = new ShardTrades(hub, loop, 0);
+                trades = new ShardTrades(hub.trades, loop, 0);
                 trades.restore(file.read().get(0));
                 repriceAll();
                 assertThat(summary().hasTicker() && summary().candles().areMinutesPriced())

@@ -76,7 +76,7 @@ public final class OrderEntry extends QuietClient {
         session = context.core().openClaimed(context.login(), number, this);
         session.tenure.begin(Tenure.Claim.LEAVES_TO_GATEWAY);
         if (context.logon().graceMs() > 0) {
-            session.cancelOnDisconnect(context.logon().graceMs());
+            session.tenure.cancelOnDisconnect(context.logon().graceMs());
         }
         timer = session.timer;
         refusals = new Refusals(context);

@@ -365,7 +365,7 @@ public final class Requests {
     private void sendByName(Request request) {
         Action action = request.action;
         if (request.isQuestion()) {
-            session.queryOrder(
+            session.queries.order(
                     request.number,
                     action.account,
                     action.instrument,

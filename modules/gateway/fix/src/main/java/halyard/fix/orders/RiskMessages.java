@@ -8,7 +8,6 @@ import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
-import halyard.gateway.queries.RiskRequests;
 import halyard.gateway.session.Session;
 import halyard.orders.AccountRisk;
 import halyard.orders.Action;
@@ -33,18 +32,17 @@ record RiskMessages(
         int account = reader.readAccount(message);
         Instrument instrument = reader.readInstrument(message);
         request.action.instrument = instrument.id();
-        request.body = () -> new RiskRequests(context.core(), session)
-                .read(request.number, account, instrument.id(), request.deadline, risk -> {
-                    if (requests.take(request.number) != null) {
-                        put(
-                                begin(MsgType.RISK_REPORT, request, false)
-                                        .put(Tag.ACCOUNT, account)
-                                        .put(Tag.SYMBOL, instrument.symbol()),
-                                risk,
-                                instrument.lot());
-                        context.sender().send();
-                    }
-                });
+        request.body = () -> session.risk.read(request.number, account, instrument.id(), request.deadline, risk -> {
+            if (requests.take(request.number) != null) {
+                put(
+                        begin(MsgType.RISK_REPORT, request, false)
+                                .put(Tag.ACCOUNT, account)
+                                .put(Tag.SYMBOL, instrument.symbol()),
+                        risk,
+                        instrument.lot());
+                context.sender().send();
+            }
+        });
         requests.add(request, context.core().awakeNs());
     }
 
@@ -55,19 +53,13 @@ record RiskMessages(
             refusals.inDoubt(request);
             return;
         }
-        new RiskRequests(context.core(), session)
-                .change(
-                        request.number,
-                        request.action.clientId,
-                        Action.NO_ATTEMPT,
-                        change,
-                        request.deadline,
-                        repeat -> {
-                            if (requests.take(request.number) != null) {
-                                begin(MsgType.RISK_CHANGE_ACK, request, repeat);
-                                context.sender().send();
-                            }
-                        });
+        session.risk.change(
+                request.number, request.action.clientId, Action.NO_ATTEMPT, change, request.deadline, repeat -> {
+                    if (requests.take(request.number) != null) {
+                        begin(MsgType.RISK_CHANGE_ACK, request, repeat);
+                        context.sender().send();
+                    }
+                });
     }
 
     private RiskChange readChange(FIXMessage message) {

@@ -6,8 +6,8 @@ import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
-import halyard.gateway.queries.StatusListener;
-import halyard.gateway.reports.StatusWatch;
+import halyard.gateway.feed.StatusListener;
+import halyard.gateway.feed.StatusWatch;
 import halyard.gateway.session.Session;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
@@ -64,10 +64,10 @@ final class SecurityStatuses {
             earlier.unsubscribe();
         }
         if (interest != Interest.CHANGES_TOO) {
-            session.queryTradingStatus(instrument, asker.answerByNs, asker);
+            session.feed.queryStatus(instrument, asker.answerByNs, asker);
         } else if (subscribers.size() < MAX_SUBSCRIPTIONS) {
             subscribers.put(instrument, asker);
-            asker.watch = session.watchTradingStatus(instrument, asker.answerByNs, asker);
+            asker.watch = session.feed.watchStatus(instrument, asker.answerByNs, asker);
         } else {
             String problem = "a connection may subscribe to " + MAX_SUBSCRIPTIONS + " instruments";
             refusals.invalidWithNoStatus(asker.number, MsgType.SECURITY_STATUS_REQUEST, asker.id, problem);
@@ -127,7 +127,7 @@ final class SecurityStatuses {
                 watch.end();
             }
             if (!answered) {
-                session.queryTradingStatus(instrument.id(), answerByNs, this);
+                session.feed.queryStatus(instrument.id(), answerByNs, this);
             }
         }
 

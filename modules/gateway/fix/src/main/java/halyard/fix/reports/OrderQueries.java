@@ -50,7 +50,7 @@ public final class OrderQueries {
             BooleanSupplier isWanted,
             BiConsumer<OrderStatus, OpenOrder> listener) {
         add(new Query(
-                number -> session.queryOrder(number, order.account, order.instrument, order.id, bust, from),
+                number -> session.queries.order(number, order.account, order.instrument, order.id, bust, from),
                 isWanted,
                 listener));
     }
@@ -59,8 +59,8 @@ public final class OrderQueries {
     public void ask(
             Action scope, Naming naming, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
         add(new Query(
-                number ->
-                        session.queryOrder(number, scope.account, scope.instrument, naming, session.deadlineFromNow()),
+                number -> session.queries.order(
+                        number, scope.account, scope.instrument, naming, session.deadlineFromNow()),
                 isWanted,
                 listener));
     }

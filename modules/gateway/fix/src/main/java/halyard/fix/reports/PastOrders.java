@@ -85,7 +85,7 @@ public final class PastOrders extends QuietClient {
         waiting.removeIf(Question::answerIfTooNew);
         Session copy = pass;
         if (copy != null) {
-            answerIf(question -> copy.reportPosition(question.shard) >= question.position);
+            answerIf(question -> copy.reports.position(question.shard) >= question.position);
         }
         if (followed.isEmpty()) {
             endPass();
@@ -185,7 +185,7 @@ public final class PastOrders extends QuietClient {
         Session copy = context.core().openClaimed(context.login(), 0, this);
         pass = copy;
         startByShard.forEach((shard, start) ->
-                copy.restartReports(new Cursor(shard, start, 0, context.core().era(shard), start)));
+                copy.reports.restart(new Cursor(shard, start, 0, context.core().era(shard), start)));
     }
 
     private void endPass() {

@@ -48,7 +48,7 @@ final class MarkStore {
         this.context = context;
         this.shard = shard;
         var kind = context.logon().dropCopy() ? SessionValue.Slot.DROP_COPY_MARK : SessionValue.Slot.FIX_MARK;
-        slot = RecordSlot.fresh(context.core(), session, shard, keyOf(context), kind, context.stir());
+        slot = RecordSlot.fresh(context.core().shards[shard], session.caller, keyOf(context), kind, context.stir());
     }
 
     /** A drop copy's marks are in that record too, though it reads as session 0. */
@@ -85,7 +85,7 @@ final class MarkStore {
         return new Stored(mark, mark.writer().turn() == Turn.NONE ? 0 : Mark.stepIn(text), stored.position(), era);
     }
 
-    /** The position of the last mark that this object has written, or {@link Session#NO_POSITION}. */
+    /** The position of the last mark that this object has written, or {@code Position.NONE}. */
     long writtenAt() {
         return slot.writtenAt();
     }

@@ -3,8 +3,8 @@ package halyard.fix.resume;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
-import halyard.gateway.queries.RankSearch;
 import halyard.gateway.session.Session;
+import halyard.gateway.session.Shard;
 import halyard.orders.Generation;
 import java.util.List;
 import java.util.Objects;
@@ -67,7 +67,7 @@ public final class Marks {
         askedNs = context.core().awakeNs();
         openedNs = context.server().loop.nanoTime();
         if (context.logon().dropCopy()) {
-            RankSearch.start(
+            Shard.findRank(
                     context.core().shards,
                     MarkStore.keyOf(context),
                     () -> origin == null && session.isOpen(),

@@ -110,7 +110,7 @@ public final class NameClaim extends QuietClient {
         if (claims.isEmpty()) {
             int end = Math.min(NUMBERS, taken + Math.min(MAX_AT_ONCE, 3 * taken + 1));
             for (int step = taken; step < end; step++) {
-                claims.add(new NumberOwner(core, session.firmId(), numberAt(step), this::stir));
+                claims.add(new NumberOwner(core.shards, session.firmId(), numberAt(step), this::stir));
             }
         }
         claims.forEach(NumberOwner::find);

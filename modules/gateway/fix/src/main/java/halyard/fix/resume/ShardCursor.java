@@ -1,6 +1,7 @@
 package halyard.fix.resume;
 
 import halyard.fix.session.SessionContext;
+import halyard.gateway.base.Position;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.KnownCuts;
 import halyard.gateway.session.Session;
@@ -84,7 +85,7 @@ public final class ShardCursor {
     /** Null until it is known to be the last. */
     @Nullable
     Mark atLogon() {
-        return store.writtenAt() == Session.NO_POSITION ? null : atLogon;
+        return store.writtenAt() == Position.NONE ? null : atLogon;
     }
 
     boolean hasMetFullDisk() {
@@ -143,7 +144,7 @@ public final class ShardCursor {
 
     /** Whether reports from before the logon have yet to be sent. */
     public boolean isReplaying() {
-        return session.reportPosition(shard) < caughtUpAt;
+        return session.reports.position(shard) < caughtUpAt;
     }
 
     boolean hasWork() {
@@ -172,7 +173,7 @@ public final class ShardCursor {
         } else if (!started && loggedOn) {
             start(found, store.writtenAt());
         } else if (canSkip()) {
-            restartAfter(resumedFrom.nextStart(session.reportPosition(shard)));
+            restartAfter(resumedFrom.nextStart(session.reports.position(shard)));
         } else if (unwritten && earned != null) {
             writeEarned(earned, found);
         } else {
@@ -244,7 +245,7 @@ public final class ShardCursor {
 
     /** Whether the client has been sent the stream's report at this position, if there is one. */
     public boolean hasPassed(long position) {
-        return position <= Math.max(Math.max(resumedFrom.position(), lastReport), session.reportPosition(shard));
+        return position <= Math.max(Math.max(resumedFrom.position(), lastReport), session.reports.position(shard));
     }
 
     /** Whether that report, or an earlier one, is still held back. */
@@ -291,7 +292,7 @@ public final class ShardCursor {
 
     /** Notes the mark that a receipt for all that has been sent would earn. Returns whether there is one. */
     boolean prepareMark(long firstUnanswered) {
-        long position = Math.min(session.reportPosition(shard), owed.isEmpty() ? Long.MAX_VALUE : owed.element() - 1);
+        long position = Math.min(session.reports.position(shard), owed.isEmpty() ? Long.MAX_VALUE : owed.element() - 1);
         if (!needsMark() || position < askedUpTo) {
             return false;
         }
@@ -353,7 +354,7 @@ public final class ShardCursor {
     }
 
     private KnownCuts cuts() {
-        return context.core().shards[shard].cursors.cuts;
+        return context.core().shards[shard].reports.cursors.cuts;
     }
 
     private boolean needsMark() {
@@ -361,7 +362,7 @@ public final class ShardCursor {
                 && (answered
                         || (earned != null && earned.changeUntold())
                         || lastReport > askedUpTo
-                        || session.reportPosition(shard) - askedUpTo > MAX_IDLE_POSITIONS);
+                        || session.reports.position(shard) - askedUpTo > MAX_IDLE_POSITIONS);
     }
 
     /** A session that may have been here is owed all its reports, but need not read a history that has none. */
@@ -440,18 +441,18 @@ public final class ShardCursor {
         resumedFrom = mark;
         askedUpTo = mark.position();
         caughtUpAt = writtenAt;
-        maybeSentUpTo = Math.max(writtenAt, session.reportPosition(shard));
+        maybeSentUpTo = Math.max(writtenAt, session.reports.position(shard));
         restartAfter(from);
     }
 
     /** Whether the stream is among confirmed reports, on its way from one that the client has rejected. */
     private boolean canSkip() {
-        long read = session.reportPosition(shard);
+        long read = session.reports.position(shard);
         return started && read >= restartedAfter && resumedFrom.nextStart(read) > read;
     }
 
     private void restartAfter(long from) {
         restartedAfter = from;
-        session.restartReports(new Cursor(shard, from, 0, context.core().era(shard), from));
+        session.reports.restart(new Cursor(shard, from, 0, context.core().era(shard), from));
     }
 }

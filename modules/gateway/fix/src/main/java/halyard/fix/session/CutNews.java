@@ -38,7 +38,8 @@ final class CutNews {
             if (told[shard] == Marks.UNCHANGED) {
                 continue;
             }
-            for (HistoryCut cut : core.shards[shard].cursors.cuts.soFar().all()) {
+            for (HistoryCut cut :
+                    core.shards[shard].reports.cursors.cuts.soFar().all()) {
                 beginNews(sender, shard, cut, voidAfter(cut, told[shard]));
                 sender.send();
             }

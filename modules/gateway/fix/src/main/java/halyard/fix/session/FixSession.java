@@ -20,7 +20,6 @@ import halyard.gateway.session.FormerNotes;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Presence;
 import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
 import halyard.orders.Generation;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
@@ -157,9 +156,7 @@ public final class FixSession implements Sequencing.Listener {
         boolean hadGeneration = session.tenure.generation() != Generation.NONE;
         session.onInput(connection.inputSinceNs());
         if (!hadGeneration && session.tenure.generation() != Generation.NONE) {
-            for (Shard shard : core.shards) {
-                shard.barriers.claim(session);
-            }
+            session.tenure.claimAllShards();
         }
     }
 

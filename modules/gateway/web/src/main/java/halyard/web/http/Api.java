@@ -288,7 +288,7 @@ public final class Api {
 
     /** A gateway that is out of touch with a shard must not say that it has had no cut. */
     private void listCuts(Exchange exchange, GatewayCore core) {
-        if (Arrays.stream(core.shards).allMatch(shard -> shard.knowsRules() && shard.cursors.cuts.includeAllAfter(0))) {
+        if (Arrays.stream(core.shards).allMatch(shard -> shard.reports.cursors.cuts.areAllKnown())) {
             exchange.answer(Cuts.all(core, sessions.shardCount));
         } else {
             exchange.reject(RejectCause.UNREACHABLE, LIMIT_RETRY_MS, null);

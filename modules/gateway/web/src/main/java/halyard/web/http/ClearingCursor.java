@@ -66,12 +66,9 @@ final class ClearingCursor {
 
     /** Moves into the history that stands, and returns the cuts that this gateway knows of, even those that void nothing that was read. */
     List<Rewind> passCuts() {
-        List<Rewind> cuts = Rewind.ofEach(
-                cutShards()
-                        .mapToObj(shard ->
-                                new Cursor(shard, shards[shard].position(), 0, shards[shard].era(), Long.MAX_VALUE))
-                        .toList(),
-                core);
+        List<Rewind> cuts = core.rewindsOf(cutShards()
+                .mapToObj(shard -> new Cursor(shard, shards[shard].position(), 0, shards[shard].era(), Long.MAX_VALUE))
+                .toList());
         for (Rewind cut : cuts) {
             int shard = cut.resume().shard();
             boolean stands = forCore(shard).seen() <= cut.position();

@@ -92,7 +92,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
             openStreams.add(stream);
             stream.peer.speak(stream);
             for (int shard : shards) {
-                stream.session.copyVenue(cursor.forCore(shard), onlyTrades);
+                stream.session.reports.copyVenue(cursor.forCore(shard), onlyTrades);
                 stream.askFresh(shard);
             }
         }
@@ -106,7 +106,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
                     .findFirst()
                     .ifPresent(stalled -> {
                         openStreams.remove(stalled);
-                        stalled.session.end(
+                        stalled.session.caller.end(
                                 EndCause.TOO_SLOW, "another stream needs the place; resume from the cursor");
                     });
         }
@@ -163,7 +163,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
             return;
         }
         for (int shard : shards) {
-            cursor.advance(shard, session.reportPosition(shard));
+            cursor.advance(shard, session.reports.position(shard));
             if (freshPositions[shard] == UNASKED) {
                 askFresh(shard);
             }
@@ -219,7 +219,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
 
     private void askFresh(int shard) {
         freshPositions[shard] = ASKED;
-        session.queryFresh(shard, core.context.loop().nanoTime() + Deadline.ANSWER_NS, new Freshness() {
+        session.queries.fresh(shard, core.context.loop().nanoTime() + Deadline.ANSWER_NS, new Freshness() {
             @Override
             public void onConfirmed(long position) {
                 freshPositions[shard] = position;
@@ -243,7 +243,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
         JsonOut out = batch().end().text("cursor", cursor.toString()).array("unreachable_shards");
         boolean more = false;
         for (int shard : shards) {
-            more |= session.reportPosition(shard) < freshPositions[shard];
+            more |= session.reports.position(shard) < freshPositions[shard];
             if (!core.canReach(shard)) {
                 out.item(shard);
             }

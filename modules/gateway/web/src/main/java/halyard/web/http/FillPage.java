@@ -4,6 +4,7 @@ import halyard.adapter.QuietClient;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.Position;
 import halyard.gateway.directory.Login;
 import halyard.gateway.queries.Freshness;
 import halyard.gateway.reports.Rewind;
@@ -95,7 +96,7 @@ final class FillPage extends QuietClient {
         session = core.open(question.login, 0, List.of(), this);
         shared.pages.add(this);
         for (int shard = 0; shard < cursors.length; shard++) {
-            session.restartReports(cursors[shard].forCore(shard));
+            session.reports.restart(cursors[shard].forCore(shard));
         }
     }
 
@@ -177,11 +178,9 @@ final class FillPage extends QuietClient {
 
     private void refuseCursor(Exchange asker, String reason) {
         FillCursor[] good = question.from.toArray(FillCursor[]::new);
-        List<Rewind> rewinds = Rewind.ofEach(
-                IntStream.range(0, good.length)
-                        .mapToObj(shard -> good[shard].forCore(shard))
-                        .toList(),
-                core);
+        List<Rewind> rewinds = core.rewindsOf(IntStream.range(0, good.length)
+                .mapToObj(shard -> good[shard].forCore(shard))
+                .toList());
         if (rewinds.isEmpty()) {
             asker.invalid(reason + "; start again without it");
             return;
@@ -200,13 +199,13 @@ final class FillPage extends QuietClient {
         sinceNs = core.awakeNs();
         Arrays.fill(freshPositions, Long.MAX_VALUE);
         for (int shard = 0; shard < cursors.length; shard++) {
-            askedAt[shard] = Math.max(cursors[shard].position(), session.reportPosition(shard));
+            askedAt[shard] = Math.max(cursors[shard].position(), session.reports.position(shard));
             askFresh(shard, asker.answerByNs());
         }
     }
 
     private void askFresh(int shard, long answerByNs) {
-        session.queryFresh(shard, answerByNs, new Freshness() {
+        session.queries.fresh(shard, answerByNs, new Freshness() {
             @Override
             public void onConfirmed(long position) {
                 freshPositions[shard] = position;
@@ -258,13 +257,13 @@ final class FillPage extends QuietClient {
         boolean started = true;
         int stalled = -1;
         for (int shard = 0; shard < cursors.length && !full; shard++) {
-            long position = session.reportPosition(shard);
+            long position = session.reports.position(shard);
             if (position > cursors[shard].position()) {
                 cursors[shard] = new FillCursor(core.era(shard), position, 0);
             }
             more |= position < freshPositions[shard];
             stalled = position < freshPositions[shard] && position <= askedAt[shard] ? shard : stalled;
-            started &= position != Session.NO_POSITION && freshPositions[shard] != Long.MAX_VALUE;
+            started &= position != Position.NONE && freshPositions[shard] != Long.MAX_VALUE;
         }
         boolean isDue = tookNs > READ_LIMIT_NS || exchange.peer().clockNs() > exchange.answerByNs();
         if (started && isDue && stalled >= 0) {

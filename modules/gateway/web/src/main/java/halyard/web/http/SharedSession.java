@@ -4,7 +4,6 @@ import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
-import halyard.gateway.queries.RiskRequests;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
@@ -102,7 +101,7 @@ final class SharedSession extends QuietClient {
     void callRisk(Exchange exchange, Risk.Call call) {
         long request = nextRequest();
         queries.put(request, new Query(exchange, null, null));
-        call.start(new RiskRequests(core, session), request, exchange.deadline, answer -> {
+        call.start(session.risk, request, exchange.deadline, answer -> {
             take(request);
             exchange.answer(answer);
         });
@@ -110,14 +109,14 @@ final class SharedSession extends QuietClient {
 
     void askStatus(Exchange exchange, Requests.OrderName name) {
         queries.put(nextRequest(), new Query(exchange, name, null));
-        session.queryOrder(lastRequest, name.account(), name.instrument().id(), name.clientId(), exchange.deadline);
+        session.queries.order(lastRequest, name.account(), name.instrument().id(), name.clientId(), exchange.deadline);
     }
 
     void askOpenOrders(Exchange exchange, Requests.Scope scope) {
         queries.put(
                 nextRequest(),
                 new Query(exchange, null, new OrderList(exchange, SessionKey.firm(key), sessions.listBudget)));
-        session.queryOpenOrders(lastRequest, scope.account(), scope.instrument(), exchange.deadline);
+        session.queries.openOrders(lastRequest, scope.account(), scope.instrument(), exchange.deadline);
     }
 
     @Override

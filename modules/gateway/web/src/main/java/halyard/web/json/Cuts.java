@@ -35,7 +35,8 @@ public final class Cuts {
         JsonOut out = JsonOut.of("cuts").array("cuts");
         for (int shard = 0; shard < shardCount; shard++) {
             Definitions journal = core.definitionsOf(shard);
-            for (HistoryCut cut : core.shards[shard].cursors.cuts.soFar().all()) {
+            for (HistoryCut cut :
+                    core.shards[shard].reports.cursors.cuts.soFar().all()) {
                 out.object()
                         .integer("shard", shard)
                         .integer("era", cut.era())

@@ -1,10 +1,10 @@
 package halyard.web.market;
 
+import halyard.gateway.base.Position;
 import halyard.gateway.feed.PublicBook;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.GatewayCore;
-import halyard.gateway.session.Session;
 import halyard.orders.Side;
 import halyard.runtime.SharedBudget;
 import halyard.venue.Instrument;
@@ -20,7 +20,7 @@ final class BookView extends FeedView {
     private final SharedBudget.Part budget;
     private PublicBook book = new PublicBook();
     private long snapshotPosition;
-    private long updatedPosition = Session.NO_POSITION;
+    private long updatedPosition = Position.NONE;
     private long sequence;
     private boolean hasSnapshot;
 
@@ -28,7 +28,7 @@ final class BookView extends FeedView {
         super(core, shard, onClosed);
         this.instrument = instrument;
         this.budget = budget;
-        session.subscribe(0, new int[] {instrument.id()}, List.of(), true);
+        session.feed.subscribe(0, new int[] {instrument.id()}, List.of(), true);
     }
 
     JsonOut describe(int levels) {

@@ -59,7 +59,7 @@ abstract class FeedView extends QuietClient {
     void prepare() {}
 
     long position() {
-        return session.feedPosition(shard);
+        return session.feed.position(shard);
     }
 
     /** An answer of null puts the question off until the next poll. */
@@ -73,7 +73,7 @@ abstract class FeedView extends QuietClient {
         var question = new Question(reply, answer);
         waiting.add(question);
         places.take(question.firm);
-        session.queryFresh(shard, question.answerByNs, question);
+        session.queries.fresh(shard, question.answerByNs, question);
     }
 
     /** Stops answering. The view stays until it is idle, so that it isn't built again at once. */
@@ -94,7 +94,7 @@ abstract class FeedView extends QuietClient {
     @Override
     public final void onTick() {
         if (gaveUp) {
-            session.unsubscribe();
+            session.feed.unsubscribe();
         } else {
             prepare();
             answerWaiting();
@@ -187,7 +187,7 @@ abstract class FeedView extends QuietClient {
         }
 
         @Override
-        public int payer(Session asker) {
+        public int payer(int askersFirm) {
             return firm;
         }
 

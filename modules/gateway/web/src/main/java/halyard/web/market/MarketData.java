@@ -5,8 +5,8 @@ import halyard.gateway.directory.Login;
 import halyard.gateway.feed.FeedHub;
 import halyard.gateway.reports.Streams;
 import halyard.gateway.session.GatewayCore;
-import halyard.gateway.trades.InstrumentTrades;
 import halyard.gateway.trades.TradeBoard;
+import halyard.gateway.trades.TradeSummary;
 import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;
@@ -108,7 +108,7 @@ public final class MarketData {
 
     /** Throws {@link BadRequest} for what is wrong at first sight. */
     public void trades(Fields fields, Reply reply) {
-        int limit = (int) fields.number(Field.LIMIT, 1, InstrumentTrades.TRADES_KEPT, InstrumentTrades.TRADES_KEPT);
+        int limit = (int) fields.number(Field.LIMIT, 1, TradeSummary.TRADES_KEPT, TradeSummary.TRADES_KEPT);
         askTape(fields, reply, (tape, instrument) -> tape.trades(instrument, limit));
     }
 

@@ -3,7 +3,7 @@ package halyard.web.market;
 import halyard.adapter.QuietClient;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
-import halyard.gateway.queries.StatusListener;
+import halyard.gateway.feed.StatusListener;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.orders.InstrumentStatus;
@@ -36,7 +36,7 @@ final class StatusDesk extends QuietClient {
     void ask(int instrument, Reply reply) {
         var question = new Question(reply);
         waiting.add(question);
-        session.queryTradingStatus(instrument, reply.answerByNs(), question);
+        session.feed.queryStatus(instrument, reply.answerByNs(), question);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package halyard.web.market;
 
+import halyard.gateway.base.Position;
 import halyard.gateway.session.GatewayCore;
-import halyard.gateway.session.Session;
 import halyard.gateway.trades.Candle;
 import halyard.gateway.trades.TapeEntry;
 import halyard.gateway.trades.TradeBoard;
@@ -71,7 +71,7 @@ final class Tape extends FeedView {
 
     @Override
     boolean isWhole() {
-        return position() != Session.NO_POSITION;
+        return position() != Position.NONE;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package halyard.web.socket;
 
+import halyard.gateway.base.Position;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.Encodings;
@@ -61,16 +62,16 @@ final class FeedMessages {
                 .wide("clock_ns", clockNs)
                 .array("shards");
         for (int shard = 0; shard < shardCount; shard++) {
-            long feedPosition = session.feedPosition(shard);
-            if (session.reportPosition(shard) != Session.NO_POSITION) {
+            long feedPosition = session.feed.position(shard);
+            if (session.reports.position(shard) != Position.NONE) {
                 out.object()
                         .integer("shard", shard)
                         .integer("era", core.era(shard))
                         .flag("reachable", core.canReach(shard))
-                        .flag("guarded", session.isGuardedOn(shard))
-                        .wide("report_position", session.reportPosition(shard))
-                        .wide("report_number", session.reportNumber(shard))
-                        .text("feed_position", feedPosition == Session.NO_POSITION ? null : Long.toString(feedPosition))
+                        .flag("guarded", session.tenure.isGuardedOn(shard))
+                        .wide("report_position", session.reports.position(shard))
+                        .wide("report_number", session.reports.number(shard))
+                        .text("feed_position", feedPosition == Position.NONE ? null : Long.toString(feedPosition))
                         .end();
             }
         }

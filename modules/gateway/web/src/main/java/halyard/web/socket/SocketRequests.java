@@ -1,7 +1,6 @@
 package halyard.web.socket;
 
 import halyard.gateway.base.Deadline;
-import halyard.gateway.queries.RiskRequests;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
@@ -70,7 +69,7 @@ final class SocketRequests {
     }
 
     private void dispatch(String type, long request, Fields fields, Deadline deadline) {
-        isPolling = type.equals("poll") && !session.hasFeed();
+        isPolling = type.equals("poll") && !session.feed.isSubscribed();
         session.timer.onInput(isPolling);
         switch (type) {
             case "new" -> submit(ActionKind.NEW, request, fields, deadline);
@@ -91,14 +90,14 @@ final class SocketRequests {
                 Requests.OrderName name = Requests.orderName(fields, core);
                 fields.requireAllRead();
                 long number = answers.numberStatusQuery(request, name);
-                session.queryOrder(number, name.account(), name.instrument().id(), name.clientId(), deadline);
+                session.queries.order(number, name.account(), name.instrument().id(), name.clientId(), deadline);
             }
             case "open_orders" -> {
                 Requests.Scope scope = fields.flag(Field.OWN_SESSION, false)
                         ? new Requests.Scope(AccountRanges.OWN_SESSION, Requests.instrumentOrAll(fields, core))
                         : Requests.scope(fields, core);
                 fields.requireAllRead();
-                session.queryOpenOrders(request, scope.account(), scope.instrument(), deadline);
+                session.queries.openOrders(request, scope.account(), scope.instrument(), deadline);
             }
             case "instruments" -> {
                 fields.requireAllRead();
@@ -110,7 +109,7 @@ final class SocketRequests {
             case "subscribe" -> subscribe(request, fields);
             case "unsubscribe" -> {
                 fields.requireAllRead();
-                session.unsubscribe();
+                session.feed.unsubscribe();
             }
             case "start_from" -> {
                 String firstLogon = Objects.requireNonNullElse(fields.optional(Field.FIRST_LOGON), "");
@@ -199,7 +198,7 @@ final class SocketRequests {
     }
 
     private void callRisk(Risk.Call call, long request, Deadline deadline) {
-        call.start(new RiskRequests(core, session), request, deadline, message -> answers.send(request, message));
+        call.start(session.risk, request, deadline, message -> answers.send(request, message));
     }
 
     private void subscribe(long request, Fields fields) {
@@ -210,10 +209,10 @@ final class SocketRequests {
         boolean snapshot = fields.flag(Field.SNAPSHOT, true);
         boolean status = fields.flag(Field.STATUS, false);
         fields.requireAllRead();
-        if (session.problemOfFeed(instruments, cursors) == null) {
+        if (session.feed.problemOf(instruments, cursors) == null) {
             askedForStatus = status;
         }
-        session.subscribe(request, instruments, cursors, snapshot);
+        session.feed.subscribe(request, instruments, cursors, snapshot);
         session.client.onTick();
     }
 }

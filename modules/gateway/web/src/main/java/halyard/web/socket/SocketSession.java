@@ -4,15 +4,14 @@ import halyard.events.EventReader;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
-import halyard.gateway.queries.Barriers;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.Encodings;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.reports.Rewind;
 import halyard.gateway.session.Client;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.PassedBarrier;
 import halyard.gateway.session.Presence;
 import halyard.gateway.session.Session;
 import halyard.gateway.uplink.OwnFill;
@@ -77,7 +76,7 @@ final class SocketSession implements Client {
             return;
         }
         if (logon.graceMs() != 0) {
-            session.cancelOnDisconnect(logon.graceMs());
+            session.tenure.cancelOnDisconnect(logon.graceMs());
         }
     }
 
@@ -334,7 +333,7 @@ final class SocketSession implements Client {
     }
 
     @Override
-    public void onBarrierPassed(long request, Barriers.Passed passed) {
+    public void onBarrierPassed(long request, PassedBarrier passed) {
         answers.send(
                 request,
                 JsonOut.of("barrier_passed")
@@ -347,7 +346,7 @@ final class SocketSession implements Client {
     @Override
     public void onEnded(EndCause cause, String reason) {
         if (cause == EndCause.BAD_CURSOR) {
-            connection.refuseCursors(reason, Rewind.ofEach(logonCursors, core));
+            connection.refuseCursors(reason, core.rewindsOf(logonCursors));
         } else {
             connection.close(Closing.of(cause), reason);
         }

@@ -1,9 +1,9 @@
 package halyard.web.viewers;
 
+import halyard.gateway.base.Position;
 import halyard.gateway.feed.BookEdition;
 import halyard.gateway.feed.FeedHub;
 import halyard.gateway.feed.WatchedBooks;
-import halyard.gateway.session.Session;
 import halyard.gateway.trades.InstrumentTrades;
 import halyard.gateway.trades.TradeSummary;
 import halyard.orders.Sharding;
@@ -53,7 +53,7 @@ final class InstrumentView {
     boolean has(Channel channel) {
         return channel.needsBook()
                 ? book != null && book.edition() != null
-                : hub.trades.position(shard) != Session.NO_POSITION && isPriced(channel, trades.summary());
+                : hub.trades.position(shard) != Position.NONE && isPriced(channel, trades.summary());
     }
 
     /** Null if there is nothing new. */
@@ -133,7 +133,7 @@ final class InstrumentView {
 
     private void holdBehindBurst(TradeSummary summary, long burstEnd) {
         if (behindBurst != null) {
-            behindBurst.extendTo(summary, hub.settings.freshTrades());
+            behindBurst.extendTo(summary, hub.trades.limits.freshTrades());
         } else if (summary.sequence() > burstEnd) {
             behindBurst = new TradeMessages(instrument, summary, burstEnd + 1);
         }

@@ -93,7 +93,7 @@ public final class Viewers {
         nextTurnNs = tick * WatchedBooks.TICK_NS + EDITING_NS;
         leftInRound = round.size();
         for (Shard shard : core.shards) {
-            currentShards.set(shard.index, shard.knowsRules());
+            currentShards.set(shard.index, shard.rules.areCurrent());
         }
         closeAllIfResumed();
         List<Object> keys = List.of(

@@ -24,7 +24,7 @@ class BurstTest implements Viewer.Output {
     private static final int TICKS_A_SECOND = 10;
 
     private final FeedHub hub = new FeedHub(FeedSettings.ofGateway(512 << 20, 1), 1);
-    private final ShardTrades trades = new ShardTrades(hub, new FakeWorld(1).newLoop("keeper", 0), 0);
+    private final ShardTrades trades = new ShardTrades(hub.trades, new FakeWorld(1).newLoop("keeper", 0), 0);
     private final List<String> made = new ArrayList<>();
     private final List<String> heard = new ArrayList<>();
     private int tickers;
@@ -61,7 +61,7 @@ class BurstTest implements Viewer.Output {
                 new Viewer(twoShards, new Watch(instruments, List.of(Channel.TICKER), 1, 600), this, () -> true, 0);
 
         for (int shard = 0; shard < 2; shard++) {
-            var ready = new ShardTrades(twoShards, new FakeWorld(1).newLoop("keeper", 0), shard);
+            var ready = new ShardTrades(twoShards.trades, new FakeWorld(1).newLoop("keeper", 0), shard);
             ready.begin(0, 0);
             ready.advance(0, 0, 1);
             viewer.serve(shard, new BitSet());

@@ -1,10 +1,11 @@
-package halyard.gateway.reports;
+package halyard.gateway.feed;
 
-import halyard.gateway.feed.FeedLog;
-import halyard.gateway.feed.LogReader;
+import halyard.gateway.base.Position;
 import halyard.gateway.queries.Query;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
+import halyard.gateway.reports.Cursor;
+import halyard.gateway.reports.Reader;
+import halyard.gateway.reports.ShardReports;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,20 @@ import org.jspecify.annotations.Nullable;
  * ago, or any subscriber of a node that has too few to follow the whole feed.
  */
 final class ShardSubscription {
-    private final Subscription whole;
-    private final Session session;
-    private final Shard shard;
+    /**
+     * What a subscription's shards share.
+     *
+     * @param onRefused hears why a cursor is no good
+     */
+    record Whole(
+            Subscriber subscriber,
+            FeedRounds rounds,
+            FeedRounds.Readers logReaders,
+            List<SnapshotView> views,
+            Consumer<String> onRefused) {}
+
+    private final Whole whole;
+    private final ShardReports shard;
     private final int @Nullable [] instruments;
 
     /** It is in the shard's streams only while the replicas serve. */
@@ -25,25 +37,26 @@ final class ShardSubscription {
     /** One that the node's books may still take over. */
     private @Nullable SnapshotView waitingView;
 
-    ShardSubscription(Subscription whole, Session session, Shard shard, int @Nullable [] instruments) {
+    ShardSubscription(Whole whole, ShardReports shard, int @Nullable [] instruments) {
         this.whole = whole;
-        this.session = session;
+
         this.shard = shard;
         this.instruments = instruments;
-        reader = Reader.ofFeed(session, shard.index, instruments, null);
+        reader = newReader(null);
     }
 
     void startWithSnapshot() {
-        FeedLog log = whole.logOf(shard);
+        FeedLog log = log();
         if (log == null) {
-            waitingView = whole.startView(shard, reader);
+            waitingView = startView();
             return;
         }
-        shard.fresh.await(reader, freshPosition -> readLog(log, started -> started.startWithSnapshot(freshPosition)));
+        shard.fresh.await(
+                reader::hasEnded, freshPosition -> readLog(log, started -> started.startWithSnapshot(freshPosition)));
     }
 
     void findNow(Runnable whenPlaced) {
-        if (whole.logOf(shard) == null) {
+        if (log() == null) {
             shard.streams.expect(reader);
         }
         shard.cursors.starts.begin(reader, false, whenPlaced);
@@ -51,9 +64,9 @@ final class ShardSubscription {
 
     /** After {@link #findNow}. If that has yet to find a fresh position, the feed starts when it does. */
     void startFromNow() {
-        FeedLog log = whole.logOf(shard);
+        FeedLog log = log();
         long position = reader.place().position();
-        if (reader.start == null && log != null && log.reaches(position)) {
+        if (reader.isPlaced() && log != null && log.reaches(position)) {
             leaveReplicas();
             readLog(log, started -> started.startAfter(position));
         } else {
@@ -63,7 +76,7 @@ final class ShardSubscription {
     }
 
     void startAfter(Cursor cursor) {
-        FeedLog log = whole.logOf(shard);
+        FeedLog log = log();
         long position = cursor.position();
         if (log != null && log.reaches(position) && cursor.era() == shard.era() && cursor.seen() <= log.position()) {
             readLog(log, started -> started.startAfter(position));
@@ -73,13 +86,8 @@ final class ShardSubscription {
     }
 
     void startWithOnlyTrades(Cursor cursor) {
-        reader = Reader.ofFeed(session, shard.index, null, cursor);
-        reader.wantsOnlyTrades = true;
+        reader = Reader.ofTrades(whole.subscriber.recipient(), cursor, whole.onRefused);
         shard.cursors.admit(reader, cursor);
-    }
-
-    Reader reader() {
-        return reader;
     }
 
     long position() {
@@ -87,14 +95,14 @@ final class ShardSubscription {
     }
 
     void sendIdle() {
-        if (shard.streams.isLevel(reader) && !reader.wantsOnlyTrades) {
+        if (shard.streams.isLevel(reader)) {
             shard.sequences.sendIdle(reader);
         }
     }
 
     /** Call it outside any scan. */
     void moveToLogIfPossible() {
-        FeedLog log = fromLog == null ? whole.logOf(shard) : null;
+        FeedLog log = fromLog == null ? log() : null;
         if (log == null) {
             return;
         }
@@ -102,7 +110,7 @@ final class ShardSubscription {
         if (waitingView != null && waitingView.state == Query.State.QUEUED) {
             leaveReplicas();
             startWithSnapshot();
-        } else if (position != Session.NO_POSITION && log.reaches(position) && shard.streams.isBetweenGroups(reader)) {
+        } else if (position != Position.NONE && log.reaches(position) && shard.streams.isBetweenGroups(reader)) {
             leaveReplicas();
             readLog(log, started -> started.startAfter(position));
         }
@@ -115,27 +123,42 @@ final class ShardSubscription {
         }
     }
 
+    private Reader newReader(@Nullable Cursor cursor) {
+        return Reader.ofFeed(whole.subscriber.recipient(), shard.index, instruments, cursor, whole.onRefused);
+    }
+
+    private @Nullable FeedLog log() {
+        return whole.subscriber.isNodesOwn() ? null : whole.rounds.logOf(shard);
+    }
+
+    private SnapshotView startView() {
+        var view = new SnapshotView(shard, reader, whole.subscriber.client(), whole.views);
+        whole.views.add(view);
+        view.start();
+        return view;
+    }
+
     private void leaveReplicas() {
         shard.streams.remove(reader);
-        reader = Reader.ofFeed(session, shard.index, instruments, null);
+        reader = newReader(null);
         waitingView = null;
     }
 
     private void readLog(FeedLog log, Consumer<LogReader> start) {
-        fromLog = new LogReader(session, shard, log, instruments, this::onOutsideLog);
+        fromLog = new LogReader(whole.subscriber, shard, log, instruments, this::onOutsideLog);
         start.accept(fromLog);
-        whole.serve(shard, fromLog);
+        whole.rounds.add(whole.logReaders, shard.index, fromLog);
     }
 
     private void readReplicas(Cursor cursor) {
-        reader = Reader.ofFeed(session, shard.index, instruments, cursor);
+        reader = newReader(cursor);
         shard.cursors.admit(reader, cursor);
     }
 
     private void onOutsideLog(long position) {
         fromLog = null;
         if (position == LogReader.BEFORE_SNAPSHOT) {
-            whole.startView(shard, reader);
+            startView();
         } else {
             readReplicas(new Cursor(shard.index, position, 0, shard.era(), position));
         }

@@ -1,9 +1,10 @@
-package halyard.gateway.reports;
+package halyard.gateway.feed;
 
-import halyard.gateway.feed.SnapshotStatuses;
 import halyard.gateway.queries.View;
 import halyard.gateway.queries.ViewPart;
-import halyard.gateway.session.Shard;
+import halyard.gateway.reports.Place;
+import halyard.gateway.reports.Reader;
+import halyard.gateway.reports.ShardReports;
 import halyard.orders.ByteReader;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.OpenOrder;
@@ -14,24 +15,26 @@ import org.jspecify.annotations.Nullable;
 /** Sends a subscriber one shard's books, and then starts its feed from that very position. */
 final class SnapshotView extends View {
 
-    private final Shard shard;
+    private final ShardReports shard;
     private final Reader reader;
+    private final FeedListener client;
     /** Those of its subscription, itself included. */
     private final List<SnapshotView> all;
 
     private Place place = Place.after(0);
 
-    SnapshotView(Shard shard, Reader reader, List<SnapshotView> all) {
+    SnapshotView(ShardReports shard, Reader reader, FeedListener client, List<SnapshotView> all) {
         super(scopeOf(reader.instruments));
         this.all = all;
         this.shard = shard;
         this.reader = reader;
+        this.client = client;
         shard.streams.expect(reader);
     }
 
     /** Like a query's answer, it must hold all that was acked before now. */
     void start() {
-        shard.fresh.await(reader, position -> {
+        shard.fresh.await(reader::hasEnded, position -> {
             freshPosition = position;
             shard.queries.start(this);
         });
@@ -46,18 +49,18 @@ final class SnapshotView extends View {
 
     @Override
     public int firm() {
-        return reader.session.firmId();
+        return reader.caller.firmId();
     }
 
     @Override
     public boolean isAbandoned() {
-        return reader.ended;
+        return reader.hasEnded();
     }
 
     /** One at a time, or a slow reader would leave each without a request for so long that its replica drops it. */
     @Override
     public boolean isReady() {
-        return reader.session.outflow.hasRoom() && (isUnderWay() || all.stream().noneMatch(SnapshotView::isUnderWay));
+        return reader.caller.outflow.hasRoom() && (isUnderWay() || all.stream().noneMatch(SnapshotView::isUnderWay));
     }
 
     private boolean isUnderWay() {
@@ -82,7 +85,7 @@ final class SnapshotView extends View {
     @Override
     public void onViewStatuses(List<InstrumentStatus> restricted) {
         if (!wantsNone()) {
-            SnapshotStatuses.send(reader.session.client, shard.index, place.position(), restricted);
+            SnapshotStatuses.send(client, shard.index, place.position(), restricted);
         }
     }
 
@@ -93,8 +96,7 @@ final class SnapshotView extends View {
             send(part, false, last && !orders.hasMore());
         } while (orders.hasMore());
         if (last) {
-            reader.place = place;
-            shard.streams.add(reader);
+            shard.streams.addAt(reader, place);
         }
     }
 
@@ -118,6 +120,6 @@ final class SnapshotView extends View {
         part.era = shard.era();
         part.first = first;
         part.last = last;
-        reader.session.client.onSnapshot(part);
+        client.onSnapshot(part);
     }
 }

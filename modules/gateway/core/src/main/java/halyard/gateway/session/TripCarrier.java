@@ -1,7 +1,7 @@
-package halyard.gateway.queries;
+package halyard.gateway.session;
 
 import halyard.gateway.base.AwakeClock;
-import halyard.gateway.session.Shard;
+import halyard.gateway.queries.Query;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.ReplicaRequests;
 import halyard.gateway.uplink.Replicas;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Offers each primary the other shards' trips that it has yet to obey, for as long as that takes. It asks each shard once
  * for what that has stored, and hears the rest on the live stream.
  */
-public final class TripCarrier {
+final class TripCarrier {
     private static final long RETRY_NS = 50_000_000;
 
     private record Offer(int epoch, long lastTrip, long sentNs) {}
@@ -30,7 +30,7 @@ public final class TripCarrier {
     private final boolean offers;
 
     /** It lasts until any of the shards is replaced, since a resumed one may owe again what it had obeyed. */
-    public TripCarrier(AwakeClock clock, Shard[] all, boolean offers) {
+    TripCarrier(AwakeClock clock, Shard[] all, boolean offers) {
         this.clock = clock;
         this.offers = offers;
         shards = Arrays.stream(all).map(shard -> new Known(shard, all.length)).toList();
@@ -40,7 +40,7 @@ public final class TripCarrier {
     }
 
     /** For each control in a shard's live stream. */
-    public void onControl(Shard shard, Control control) {
+    void onControl(Shard shard, Control control) {
         shards.get(shard.index).hear(control);
         if (control instanceof Notice.Freeze freeze) {
             shards.forEach(each -> each.shard.router.quoteDates.onTrip(freeze.account()));
@@ -58,7 +58,7 @@ public final class TripCarrier {
         return false;
     }
 
-    public void work() {
+    void work() {
         for (int i = 0; i < shards.size(); i++) {
             Known source = shards.get(i);
             source.askOnce();
@@ -112,6 +112,7 @@ public final class TripCarrier {
         final Offer[] offers;
 
         boolean isWhole;
+        private boolean isAsked;
         private long fetchedThrough;
 
         Known(Shard shard, int shardCount) {
@@ -122,7 +123,8 @@ public final class TripCarrier {
         }
 
         void askOnce() {
-            if (owner == null && shard.streams.isStarted()) {
+            if (!isAsked && shard.streams.isStarted()) {
+                isAsked = true;
                 freshPosition = shard.streams.position();
                 shard.queries.start(this);
             }

@@ -1,43 +1,51 @@
-package halyard.gateway.reports;
+package halyard.gateway.session;
 
+import halyard.gateway.base.ByShard;
+import halyard.gateway.base.Caller;
 import halyard.gateway.base.EndCause;
-import halyard.gateway.session.GatewayCore;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
+import halyard.gateway.reports.FirstLogon;
+import halyard.gateway.reports.HeldStarts;
+import halyard.gateway.reports.Reader;
+import halyard.gateway.reports.SessionReports;
+import halyard.gateway.reports.ShardReports;
 import halyard.orders.RejectCause;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** One session's way from its logon to its answer, which needs the {@link Starts} of the shards that it has no cursor for. */
+/** One session's way from its logon to its answer, which needs the {@code Starts} of the shards that it has no cursor for. */
 public final class SessionStart implements HeldStarts.Hold {
 
     private static final int MAX_WAITING_ACTIONS = 4096;
 
-    private final GatewayCore core;
-    private final Session session;
+    private final ByShard<ShardReports> shards;
+    private final HeldStarts heldStarts;
+    private final Caller caller;
+    private final Client client;
+    private final SessionReports reports;
     private final BitSet unplacedShards = new BitSet(0);
     private final List<Runnable> waitingActions = new ArrayList<>(0);
-    private boolean isHeld;
     private boolean isFromNow;
-    private boolean mayBeRefused;
     private boolean awaitsOffer;
     private boolean needsOffer;
     private boolean awaitsListings;
     private boolean isPatient = true;
 
-    public SessionStart(GatewayCore core, Session session) {
-        this.core = core;
-        this.session = session;
+    SessionStart(ByShard<ShardReports> shards, HeldStarts heldStarts, Client client, SessionReports reports) {
+        this.shards = shards;
+        this.heldStarts = heldStarts;
+        this.client = client;
+        this.reports = reports;
+        caller = reports.recipient.caller;
     }
 
-    /** Call it as the session opens. */
-    public void add(Shard shard, Reader reader) {
-        isFromNow = !session.client.defersStart();
+    /** Call it as the session opens, for each shard that it has no cursor for. */
+    void add(ShardReports shard) {
+        Reader reader = reports.of(shard.index);
+        isFromNow = !client.defersStart();
         if (isFromNow) {
             unplacedShards.set(shard.index);
-            mayBeRefused = !session.client.startsLate();
+            caller.set(Caller.MAY_BE_REFUSED, !client.startsLate());
             hold();
         }
         shard.streams.expect(reader);
@@ -45,7 +53,7 @@ public final class SessionStart implements HeldStarts.Hold {
     }
 
     /** Holds the logon's answer for its generation's offer too. One that {@code isNeeded} is of no use after the answer. */
-    public void awaitOffer(boolean isNeeded) {
+    void awaitOffer(boolean isNeeded) {
         awaitsOffer = true;
         needsOffer = isNeeded;
         hold();
@@ -57,30 +65,30 @@ public final class SessionStart implements HeldStarts.Hold {
         hold();
     }
 
-    public void onOffer() {
+    void onOffer() {
         awaitsOffer = false;
         needsOffer = false;
-        if (isHeld) {
-            core.heldStarts.soon(this::advance);
+        if (isHeld()) {
+            heldStarts.soon(this::advance);
         }
     }
 
     /** Whether the adapter must hold the logon's answer, and all else that it would send, until {@code Client.onHoldEnded}. */
     public boolean isHeld() {
-        return isHeld;
+        return caller.is(Caller.HELD);
     }
 
     /** While this is true the logon must not be accepted, and no action may leave: the next logon would skip its reports. */
     public boolean mayBeRefused() {
-        return mayBeRefused;
+        return caller.is(Caller.MAY_BE_REFUSED);
     }
 
     /** Keeps an action while the logon {@link #mayBeRefused}. It is then sent, or with a refusal never. */
-    public void keep(long request, Runnable send) {
+    void keep(long request, Runnable send) {
         if (waitingActions.size() < MAX_WAITING_ACTIONS) {
             waitingActions.add(send);
         } else {
-            session.reject(request, RejectCause.OVERLOAD, null);
+            caller.reject(request, RejectCause.OVERLOAD, null);
         }
     }
 
@@ -89,29 +97,31 @@ public final class SessionStart implements HeldStarts.Hold {
         if (!isFromNow) {
             return "";
         }
-        return new FirstLogon(Arrays.stream(core.shards)
-                        .map(shard -> shard.cursors.starts.originOf(session.reports(shard.index)))
+        return new FirstLogon(shards.stream()
+                        .map(shard -> shard.cursors.starts.originOf(reports.of(shard.index)))
                         .toList())
                 .text();
     }
 
     /** Starts the reports that the client has deferred where an earlier {@link #firstLogon} says. */
     public void endDeferral(String firstLogon) {
-        FirstLogon first = FirstLogon.parse(firstLogon, core.shards.length);
+        FirstLogon first = FirstLogon.parse(firstLogon, shards.size());
         if (first == null) {
-            session.end(EndCause.BAD_CURSOR, Starts.FOREIGN_LOGON);
+            caller.end(EndCause.BAD_CURSOR, FirstLogon.FOREIGN);
             return;
         }
-        for (int shard = 0; session.isOpen() && shard < core.shards.length; shard++) {
-            core.shards[shard].cursors.starts.endDeferral(
-                    session.reports(shard), first.shards().get(shard));
+        for (int shard = 0; caller.isOpen() && shard < shards.size(); shard++) {
+            shards.get(shard)
+                    .cursors
+                    .starts
+                    .endDeferral(reports.of(shard), first.shards().get(shard));
         }
     }
 
     @Override
     public void onPatienceEnded() {
         isPatient = false;
-        needsOffer &= core.shards[0].replicas.mayHavePrimarySoon();
+        needsOffer &= shards.get(0).rules.replicas.mayHavePrimarySoon();
         advance();
     }
 
@@ -119,8 +129,8 @@ public final class SessionStart implements HeldStarts.Hold {
     public void onLimit() {
         needsOffer = false;
         advance();
-        if (mayBeRefused && session.isOpen()) {
-            session.end(
+        if (mayBeRefused() && caller.isOpen()) {
+            caller.end(
                     EndCause.UNAVAILABLE,
                     "shard " + unplacedShards.nextSetBit(0) + " gives no position to start from; log on again, or give"
                             + " a cursor for it or set startsLate");
@@ -129,32 +139,32 @@ public final class SessionStart implements HeldStarts.Hold {
 
     private void onShardPlaced(int shard) {
         unplacedShards.clear(shard);
-        if (isHeld && unplacedShards.isEmpty()) {
-            core.heldStarts.soon(this::advance);
+        if (isHeld() && unplacedShards.isEmpty()) {
+            heldStarts.soon(this::advance);
         }
     }
 
     private void hold() {
-        if (!isHeld) {
-            isHeld = true;
-            core.heldStarts.add(this);
+        if (!isHeld()) {
+            caller.set(Caller.HELD, true);
+            heldStarts.add(this);
         }
     }
 
     private void advance() {
-        if (mayBeRefused && unplacedShards.isEmpty()) {
-            mayBeRefused = false;
+        if (mayBeRefused() && unplacedShards.isEmpty()) {
+            caller.set(Caller.MAY_BE_REFUSED, false);
             sendWaitingActions();
         }
         boolean hasAll = unplacedShards.isEmpty() && !awaitsOffer && !awaitsListings;
-        if (isHeld && !mayBeRefused && !needsOffer && (hasAll || !isPatient)) {
-            isHeld = false;
-            session.client.onHoldEnded();
+        if (isHeld() && !mayBeRefused() && !needsOffer && (hasAll || !isPatient)) {
+            caller.set(Caller.HELD, false);
+            client.onHoldEnded();
         }
     }
 
     private void sendWaitingActions() {
-        for (int i = 0; i < waitingActions.size() && session.isOpen(); i++) {
+        for (int i = 0; i < waitingActions.size() && caller.isOpen(); i++) {
             waitingActions.get(i).run();
         }
         waitingActions.clear();

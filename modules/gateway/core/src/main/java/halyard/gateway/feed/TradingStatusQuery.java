@@ -1,10 +1,13 @@
-package halyard.gateway.queries;
+package halyard.gateway.feed;
 
 import halyard.gateway.directory.Instruments;
+import halyard.gateway.queries.Asker;
+import halyard.gateway.queries.FreshQuery;
+import halyard.gateway.queries.Freshness;
+import halyard.gateway.queries.Queries;
+import halyard.gateway.queries.View;
+import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.Place;
-import halyard.gateway.reports.StatusWatch;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
 import halyard.orders.ByteReader;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
@@ -18,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the trading status of one instrument, or of all, at a fresh position of each shard concerned. */
 final class TradingStatusQuery {
-    private final Session session;
+    private final Asker asker;
     private final Instruments instruments;
     private final int instrumentOrAll;
-    private final List<Shard> shards;
+    private final List<Queries> shards;
     private final StatusListener listener;
     private final @Nullable StatusWatch watch;
     private final Map<Integer, InstrumentStatus> restricted = new HashMap<>();
@@ -29,13 +32,13 @@ final class TradingStatusQuery {
     private boolean over;
 
     TradingStatusQuery(
-            Session session,
+            Asker asker,
             Instruments instruments,
             int instrumentOrAll,
-            List<Shard> shards,
+            List<Queries> shards,
             StatusListener listener,
             @Nullable StatusWatch watch) {
-        this.session = session;
+        this.asker = asker;
         this.instruments = instruments;
         this.instrumentOrAll = instrumentOrAll;
         this.shards = shards;
@@ -44,9 +47,10 @@ final class TradingStatusQuery {
         unread = shards.size();
     }
 
+    /** Its asker has counted it. */
     void start(long answerByNs) {
-        session.pendingQueries++;
-        shards.forEach(shard -> FreshQuery.start(session, shard, answerByNs, new ShardView(shard, answerByNs)));
+
+        shards.forEach(shard -> FreshQuery.start(asker.caller, shard, answerByNs, new ShardView(shard, answerByNs)));
     }
 
     /** Returns whether the listener is to hear of this end. */
@@ -55,7 +59,7 @@ final class TradingStatusQuery {
             return false;
         }
         over = true;
-        session.pendingQueries--;
+        asker.onAnswered();
         return watch == null || !watch.hasEnded();
     }
 
@@ -72,19 +76,20 @@ final class TradingStatusQuery {
     }
 
     private final class ShardView extends View implements Freshness {
-        private final Shard shard;
+        private final Queries shard;
+        private final long beginByNs;
         private Place place = Place.START;
 
-        ShardView(Shard shard, long answerByNs) {
+        ShardView(Queries shard, long answerByNs) {
             super(instrumentOrAll == 0 ? Scope.noOrders() : Scope.noOrders(instrumentOrAll));
             this.shard = shard;
-            this.answerByNs = answerByNs;
+            beginByNs = answerByNs;
         }
 
         @Override
         public void onConfirmed(long position) {
             freshPosition = position;
-            shard.queries.start(this, answerByNs);
+            shard.start(this, beginByNs);
         }
 
         @Override
@@ -96,7 +101,7 @@ final class TradingStatusQuery {
 
         @Override
         public int firm() {
-            return session.firmId();
+            return asker.caller.firmId();
         }
 
         @Override
@@ -106,7 +111,7 @@ final class TradingStatusQuery {
 
         @Override
         public boolean isAbandoned() {
-            return !session.isOpen();
+            return !asker.caller.isOpen();
         }
 
         @Override

@@ -1,26 +1,31 @@
-package halyard.gateway.session;
-
-import halyard.gateway.base.GatewaySettings;
+package halyard.gateway.base;
 
 /** Watches what one client has yet to read: when its streams must pause, and when it is too slow to keep. */
 public final class Outflow {
     private static final long STALL_LIMIT_NS = 5_000_000_000L;
 
-    private final GatewayCore core;
+    private final AwakeClock clock;
+    private final CoreLimits limits;
     private final GatewaySettings settings;
-    private final Client client;
+    private final RequestListener client;
     private final int firm;
     private boolean bearsStalls;
     private boolean overrun;
     private long hadRoomNs;
     private int countedBacklog;
 
-    Outflow(GatewayCore core, Client client, int firm) {
-        this.core = core;
-        this.settings = core.context.settings();
+    Outflow(Context context, RequestListener client, int firm) {
+        clock = context.clock();
+        limits = context.limits();
+        settings = context.settings();
         this.client = client;
         this.firm = firm;
-        hadRoomNs = core.awakeNs();
+        hadRoomNs = clock.nowNs();
+    }
+
+    /** The bytes that its client has yet to take. */
+    public int backlog() {
+        return client.backlog();
     }
 
     /** Whether streams must stop for now. */
@@ -32,7 +37,7 @@ public final class Outflow {
     public boolean hasRoom() {
         boolean room = client.backlog() <= settings.streamBacklogBytes() / 2;
         if (room) {
-            hadRoomNs = core.awakeNs();
+            hadRoomNs = clock.nowNs();
         }
         return room;
     }
@@ -44,7 +49,7 @@ public final class Outflow {
 
     /** Whether it has been behind for long, and not been seen to read. */
     public boolean isStalled() {
-        return !hasRoom() && core.awakeNs() - hadRoomNs > STALL_LIMIT_NS;
+        return !hasRoom() && clock.nowNs() - hadRoomNs > STALL_LIMIT_NS;
     }
 
     /** Whether so much has ever waited that no more answers may be added. */
@@ -54,23 +59,23 @@ public final class Outflow {
     }
 
     /** Brings the gateway's totals up to date. Call it at every tick, before {@link #isTooSlow}. */
-    void count() {
+    public void count() {
         int backlog = client.backlog();
         if (backlog < countedBacklog) {
-            hadRoomNs = core.awakeNs();
+            hadRoomNs = clock.nowNs();
         }
-        core.addBacklog(firm, backlog - countedBacklog);
+        limits.addBacklog(firm, backlog - countedBacklog);
         countedBacklog = backlog;
     }
 
-    boolean isTooSlow() {
-        boolean stuck = !hasRoom() && core.isShortOfMemory();
+    public boolean isTooSlow() {
+        boolean stuck = !hasRoom() && limits.isShortOfMemory();
         // Thousands of sessions that are each too little behind to be stuck add up.
-        boolean hoards = countedBacklog > 0 && core.isShortBecauseOf(firm);
+        boolean hoards = countedBacklog > 0 && limits.isShortBecauseOf(firm);
         return (isStalled() && !bearsStalls) || stuck || hoards || isOverrun();
     }
 
-    void close() {
-        core.addBacklog(firm, -countedBacklog);
+    public void close() {
+        limits.addBacklog(firm, -countedBacklog);
     }
 }

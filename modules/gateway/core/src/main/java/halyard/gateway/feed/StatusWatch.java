@@ -1,43 +1,52 @@
-package halyard.gateway.reports;
+package halyard.gateway.feed;
 
-import halyard.gateway.queries.StatusListener;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
+import halyard.gateway.reports.Place;
+import halyard.gateway.reports.Reader;
+import halyard.gateway.reports.Recipient;
+import halyard.gateway.reports.ShardReports;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.StatusChange;
 import java.util.List;
+import java.util.Set;
 
 /** One instrument's trading status, and then its every change. It is apart from the session's subscription. */
 public final class StatusWatch {
-    private final Session session;
-    private final Shard shard;
+    /** Its session's. */
+    private final Set<StatusWatch> watches;
+
+    private final ShardReports shard;
     private final StatusListener listener;
     private final Reader reader;
     private InstrumentStatus status;
 
-    public StatusWatch(Session session, Shard shard, int instrument, StatusListener listener) {
-        this.session = session;
+    StatusWatch(
+            Recipient recipient,
+            Set<StatusWatch> watches,
+            ShardReports shard,
+            int instrument,
+            StatusListener listener) {
+        this.watches = watches;
         this.shard = shard;
         this.listener = listener;
         status = InstrumentStatus.unrestricted(instrument);
-        reader = Reader.ofStatus(session, shard.index, instrument, this::onChange);
+        reader = Reader.ofStatus(recipient, shard.index, instrument, this::onChange);
     }
 
     /** Its listener hears no more. Call it after a failure too, but not from within the listener. */
     public void end() {
-        session.watches.remove(this);
+        watches.remove(this);
         shard.streams.remove(reader);
     }
 
     public boolean hasEnded() {
-        return reader.ended;
+        return reader.hasEnded();
     }
 
-    public void follow(Place place, List<InstrumentStatus> answer) {
+    void follow(Place place, List<InstrumentStatus> answer) {
         status = answer.get(0);
-        reader.place = place;
+
         shard.streams.expect(reader);
-        shard.streams.add(reader);
+        shard.streams.addAt(reader, place);
     }
 
     private void onChange(StatusChange change) {

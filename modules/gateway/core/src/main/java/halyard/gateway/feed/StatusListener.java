@@ -1,4 +1,4 @@
-package halyard.gateway.queries;
+package halyard.gateway.feed;
 
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;

@@ -1,0 +1,38 @@
+package halyard.gateway.reports;
+
+import halyard.events.EventReader;
+import halyard.gateway.queries.Sequences;
+import halyard.gateway.uplink.GroupReader;
+import halyard.gateway.uplink.OwnFill;
+import halyard.orders.FeedNotice;
+import halyard.orders.StatusChange;
+
+/** Hears a session's reports and public feed, in the order of each shard's history. */
+public interface StreamListener {
+    /**
+     * The final answer to {@code event.action}, or a cancel or trigger that the venue made, which has no client ID. A repeat is
+     * outside the session's stream of reports. A quote's offer always comes here, after its bid's ack and fills.
+     */
+    void onAck(EventReader event, boolean repeat);
+
+    /** One party's side of {@code event.fill}. */
+    void onFill(EventReader event, OwnFill own, boolean repeat);
+
+    /** The report of {@code event.cut}, for the session of the order that was cut. It may lie among an ack's fills, and is in no repeat. */
+    default void onCut(EventReader event) {}
+
+    /** The report of {@code event.bust()}, for one party to the trade. */
+    default void onBust(EventReader event, OwnFill own) {}
+
+    /** After {@link SessionReports#copyVenue}: a step, fill, cut or bust of any firm. */
+    default void onVenueEvent(int shard, GroupReader group) {}
+
+    void onFeedUpdate(FeedUpdate update);
+
+    default void onFeedNotice(FeedNotice notice) {}
+
+    /** A subscribed instrument's listing, or a change of its state or limits, in its place among the updates. */
+    default void onStatusChange(StatusChange change) {}
+
+    void onFeedHeartbeat(Sequences idle);
+}

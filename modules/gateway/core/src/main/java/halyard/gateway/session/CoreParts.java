@@ -1,0 +1,30 @@
+package halyard.gateway.session;
+
+import halyard.gateway.base.ByShard;
+import halyard.gateway.base.Context;
+import halyard.gateway.directory.DirectoryCopies;
+import halyard.gateway.feed.SessionFeed;
+import halyard.gateway.orders.Repeats;
+import halyard.gateway.queries.Queries;
+import halyard.gateway.reports.HeldStarts;
+import halyard.gateway.reports.ShardReports;
+import halyard.orders.Sharding;
+
+/** What a core's sessions are made of, and share. */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
+record CoreParts(
+        Context context,
+        Shard[] shards,
+        DirectoryCopies directory,
+        ByShard<Queries> queries,
+        ByShard<ShardReports> reports,
+        HeldStarts heldStarts,
+        SessionFeed.Source feed,
+        Repeats repeats,
+        Presence presence,
+        Barriers barriers,
+        SessionTicks ticks) {
+    Shard shardOf(int instrument) {
+        return shards[Sharding.shardOf(instrument, shards.length)];
+    }
+}
