@@ -158,6 +158,11 @@ public final class BookWeight {
         return pieces + (long) WORK_OF_A_STOP * stops;
     }
 
+    /** Loads what a plain order touches, which may lie in two cache lines. The result means nothing, but must be kept. */
+    public long warm() {
+        return orders + heavyOrders;
+    }
+
     void countPlainOrder(long shown, int sign) {
         orders += sign;
         lots += sign * shown;

@@ -1,5 +1,6 @@
 package halyard.book;
 
+import halyard.orders.Action;
 import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
@@ -86,6 +87,17 @@ public final class BookWeights {
         }
         all[instrument] = new BookWeight();
         byInstrument = all;
+    }
+
+    /** Loads what these actions' orders will be counted in. The result means nothing, but must be kept. */
+    long warm(Action[] actions, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            Action action = actions[i];
+            sum += byOwner[indexOf(action.account, action.instrument)]
+                    + of(action.instrument).warm();
+        }
+        return sum;
     }
 
     /** Follows an order's coming, or with -1 its end. */

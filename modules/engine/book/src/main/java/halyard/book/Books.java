@@ -36,7 +36,7 @@ import java.util.stream.Stream;
         "ReachabilityFenceUsage") // The fences keep the memory from being freed. Nothing is read after a throw.
 public final class Books {
     /** The most actions that {@link #prefetch} takes. */
-    public static final int PREFETCH_GROUP = 32;
+    public static final int PREFETCH_GROUP = 64;
 
     /** The direct memory that the books take at worst, for each plain order of the most that they ever held. */
     public static final int MOST_BYTES_AN_ORDER = 256;

@@ -17,6 +17,9 @@ import java.util.function.LongPredicate;
 /**
  * What each account has open in each instrument, and has bought less sold there today. Open orders are summed only for firms with
  * risk limits, and trades for the {@link CountedFirms}. A row exists while any of its sums is not 0.
+ *
+ * <p>No order depends on the position of a firm without limits, so those trades are queued, and posted together to share their cache
+ * misses. Whatever could tell the difference posts them first.
  */
 final class Exposures {
     /** Half of what a slab can hold. */
@@ -55,13 +58,14 @@ final class Exposures {
     private final BitSet summed = new BitSet();
 
     private final List<View> views = new ArrayList<>();
-    private final int[] firstRows = new int[Books.PREFETCH_GROUP];
+    private final long[] prefetchedKeys = new long[Books.PREFETCH_GROUP];
+    private final long[] queuedKeys = new long[RowChains.MAX_WARMED];
+    private final long[] queuedBought = new long[RowChains.MAX_WARMED];
+    private final int[] queuedFirms = new int[RowChains.MAX_WARMED];
+    private int queued;
     private boolean areAllSummed = true;
     private int generation;
     private long hash;
-
-    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
-    private long loaded;
 
     Exposures(OrderTable orders, FirmOrderCounts orderCounts, CountedFirms firms, long seed, Pages pages) {
         this.orders = orders;
@@ -77,6 +81,7 @@ final class Exposures {
 
     /** A limit can't hold if its firm's day is unknown. One that limits nothing is taken, and leaves the day unknown. */
     boolean canEnforce(MarketControl.LimitRisk row) {
+        post();
         MarketControl.RiskLimit limit = row.limit();
         return limit == null
                 || !firms.hasLapsed(row.firm())
@@ -84,6 +89,7 @@ final class Exposures {
     }
 
     void onLimit(int firm, long position) {
+        post();
         if (!firms.isLimited(firm)) {
             dropLapsedPositionsOf(firm);
             firms.onFirstLimit(firm, position);
@@ -109,15 +115,38 @@ final class Exposures {
     void addTrade(int session, int account, int instrument, Side side, long quantity) {
         int firm = SessionKey.firm(session);
         long bought = side == Side.BUY ? quantity : -quantity;
+        if (firms.isLimited(firm) || firms.isRecounting()) {
+            addTradeAtOnce(firm, key(account, instrument), bought);
+        } else if (firms.countsNow(firm)) {
+            queuedKeys[queued] = key(account, instrument);
+            queuedBought[queued] = bought;
+            queuedFirms[queued++] = firm;
+            if (queued == queuedKeys.length) {
+                post();
+            }
+        }
+    }
+
+    private void addTradeAtOnce(int firm, long key, long bought) {
         if (firms.countsNow(firm)) {
-            addBought(firm, key(account, instrument), bought);
+            addBought(firm, key, bought);
         }
         if (firms.recounts(firm)) {
-            addBought(firm, key(account, instrument) | ASIDE, bought);
+            addBought(firm, key | ASIDE, bought);
+        }
+    }
+
+    private void post() {
+        int count = queued;
+        queued = 0;
+        chains.warm(queuedKeys, count);
+        for (int i = 0; i < count; i++) {
+            addBought(queuedFirms[i], queuedKeys[i], queuedBought[i]);
         }
     }
 
     void undoTrade(MarketControl.Bust bust, MarketControl.Party party, Side side) {
+        post();
         int firm = SessionKey.firm(party.session());
         long key = key(party.account(), bust.instrument());
         long sold = side == Side.BUY ? -bust.quantity() : bust.quantity();
@@ -131,6 +160,7 @@ final class Exposures {
 
     /** Returns false if it declines the step. */
     boolean recount(MarketControl.Recount step) {
+        post();
         if (step instanceof MarketControl.BeginRecount begin && firms.needsRecountOf(begin.firm())) {
             dropRecount();
             dropLapsedPositionsOf(begin.firm());
@@ -174,9 +204,9 @@ final class Exposures {
 
     private void addBought(int firm, long key, long bought) {
         int session = SessionKey.of(firm, 0);
-        if (!firms.sharesRoom(firm)
-                || (!firms.hasLapsed(firm) && (find(session, key) != NONE || firms.admitsRowOf(firm)))) {
-            add(session, key, POSITION, bought >> (Long.SIZE - 1), bought);
+        int row = find(session, key);
+        if (!firms.sharesRoom(firm) || (!firms.hasLapsed(firm) && (row != NONE || firms.admitsRowOf(firm)))) {
+            addTo(row != NONE ? row : create(session, key), POSITION, bought >> (Long.SIZE - 1), bought);
         }
     }
 
@@ -193,9 +223,12 @@ final class Exposures {
 
     /** Whether an order would need a row that its firm can't have. */
     boolean lacksRoomFor(Action action) {
-
         sumOpenOrders();
         int withheld = firms.hasLevelToCountEveryFirm() ? 0 : MAX_ROWS - MAX_ROWS_BEFORE_LEVEL_7;
+        if (!quota.isUsedUpBy(action.session, withheld + queued)) {
+            return false;
+        }
+        post();
         return quota.isUsedUpBy(action.session, withheld)
                 && find(action.session, key(action.account, action.instrument)) == NONE;
     }
@@ -205,16 +238,13 @@ final class Exposures {
             return;
         }
         for (int i = 0; i < count; i++) {
-            firstRows[i] = chains.first(key(actions[i].account, actions[i].instrument));
+            prefetchedKeys[i] = key(actions[i].account, actions[i].instrument);
         }
-        long keys = 0;
-        for (int i = 0; i < count; i++) {
-            keys += rows.get(firstRows[i], KEY);
-        }
-        loaded = keys;
+        chains.warm(prefetchedKeys, count);
     }
 
     void endDay(long position) {
+        post();
         dropRecount();
         firms.endDay(position);
         clearPositions(at -> true);
@@ -243,10 +273,12 @@ final class Exposures {
 
     /** Covers the firms and the positions. */
     long hash() {
+        post();
         return hash + firms.hash();
     }
 
     void writeFirms(ByteWriter out) {
+        post();
         firms.write(out);
     }
 
@@ -265,6 +297,7 @@ final class Exposures {
     }
 
     PositionView view(Consumer<AccountPosition> consumer) {
+        post();
         var view = new View(consumer, ++generation);
         views.add(view);
         return view;
@@ -290,14 +323,17 @@ final class Exposures {
 
     private void add(int session, long key, int which, long high, long low) {
         int found = find(session, key);
-        int row = found != NONE ? found : create(session, key);
+        addTo(found != NONE ? found : create(session, key), which, high, low);
+    }
+
+    private void addTo(int row, int which, long high, long low) {
         long at = rows.at(row);
         if (which == POSITION) {
             for (int i = 0; i < views.size(); i++) {
                 views.get(i).deliver(row);
             }
             Memory.setHalf(at, STAMP_HALF, generation);
-            hash += low * (Hashing.hash(key) | 1);
+            hash += low * (Hashing.hash(Memory.get(at, KEY)) | 1);
         }
         read(at, which).add(high, low);
         Memory.setHalf(at, HIGH_HALVES + which, (int) sum.high);

@@ -18,6 +18,9 @@ import org.agrona.BufferUtil;
 final class Prefetcher {
     // The words of an action's row. New orders' rows come first, and then those of the actions that name an order.
     private static final int ACTION = 0;
+    /** In place of the action, once that is located. */
+    private static final int SESSION = ACTION;
+
     private static final int BOOK = 1;
     private static final int BUCKET = 2;
     private static final int LADDER = 3;
@@ -51,7 +54,8 @@ final class Prefetcher {
         locate(actions, amendments, end);
         long orders = resting.table().origins();
         long nodes = resting.ladders().origins();
-        loaded = loadHeads(firstRow, amendments, end)
+        loaded = resting.weights().warm(actions, Math.min(count, PREFETCH_GROUP))
+                + loadHeads(firstRow, amendments, end)
                 + loadOrders(amendments, end, orders)
                 + loadNeighbours(amendments, end, orders, resting.table().annexOrigins())
                 + searchFromRoots(firstRow, loadForks(firstRow, amendments, nodes), nodes)
@@ -75,12 +79,14 @@ final class Prefetcher {
     private void locate(Action[] actions, long amendments, long end) {
         RestingOrders books = resting;
         OrderIndex index = books.index();
+        SessionRows sessions = books.sessions().rows();
         for (long row = firstRow; row < amendments; row += ROW) {
             Action action = actions[(int) Memory.get(row, ACTION)];
             long book = books.existingBook(action.instrument);
             long ladder = Book.ladder(book, action.side);
             Memory.set(row, BUCKET, index.bucketAt(index.hash(action.account, action.instrument, action.clientId)));
             Memory.set(row, BOOK, book);
+            Memory.set(row, SESSION, sessions.existingOrdersAt(action.session));
             Memory.set(row, LADDER, ladder);
             Memory.set(row, RANK, Ladder.rankOf(ladder, action.price));
         }
@@ -89,6 +95,7 @@ final class Prefetcher {
             Memory.set(row, SCOPE, OrderTable.scope(action.account, action.instrument));
             Memory.set(row, BUCKET, index.bucketAt(index.hash(action.account, action.instrument, action.refId)));
             Memory.set(row, BOOK, books.existingBook(action.instrument));
+            Memory.set(row, SESSION, sessions.existingOrdersAt(action.session));
         }
     }
 
@@ -96,7 +103,7 @@ final class Prefetcher {
         long sum = 0;
         for (long row = first; row < end; row += ROW) {
             Memory.set(row, ORDER, OrderIndex.head(Memory.get(row, BUCKET)));
-            sum += Book.sequence(Memory.get(row, BOOK));
+            sum += Book.sequence(Memory.get(row, BOOK)) + Memory.get(Memory.get(row, SESSION), 0);
         }
         for (long row = first; row < amendments; row += ROW) {
             Memory.set(row, NODE, Ladder.shortcut(Memory.get(row, LADDER), Memory.get(row, RANK)));

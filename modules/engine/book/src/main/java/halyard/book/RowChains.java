@@ -4,11 +4,14 @@ import static halyard.book.Slab.NONE;
 
 import org.agrona.collections.IntArrayList;
 
-/** Finds a slab's rows by their key. It splits one bucket for each row that it gains, so it grows without a pause, and off the heap. */
+/** Finds a slab's rows by their key. It splits a block of buckets whenever it has gained as many rows, so it grows without a pause, and off the heap. */
 final class RowChains {
     // What it needs of a row.
     static final int NEXT_HALF = 0;
     static final int KEY = 1;
+
+    /** The most keys that {@link #warm} takes. */
+    static final int MAX_WARMED = 128;
 
     private static final int BUCKETS_A_BLOCK = 64;
 
@@ -16,6 +19,7 @@ final class RowChains {
     private final long seed;
     private final Slab buckets;
     private final IntArrayList blocks = new IntArrayList();
+    private final long[] links = new long[MAX_WARMED];
     private int bucketCount = BUCKETS_A_BLOCK;
     private int rowCount;
 
@@ -33,6 +37,14 @@ final class RowChains {
 
     int next(int row) {
         return Memory.getHalf(rows.at(row), NEXT_HALF);
+    }
+
+    /** Loads the chains of some keys, so that their cache misses overlap. */
+    void warm(long[] keys, int count) {
+        for (int i = 0; i < count; i++) {
+            links[i] = bucketOf(keys[i]);
+        }
+        followLinks(count);
     }
 
     void add(int row) {
@@ -57,18 +69,39 @@ final class RowChains {
         Memory.setHalf(bucket, NEXT_HALF, row);
     }
 
-    private void split() {
-        if (bucketCount % BUCKETS_A_BLOCK == 0) {
-            addBlock();
+    /** Takes one step along every chain at a time, with no branch on what it loads. */
+    private void followLinks(int count) {
+        long[] places = links;
+        long origins = rows.origins();
+        for (int left = count, kept; left > 0; left = kept) {
+            for (int i = 0; i < left; i++) {
+                places[i] = Memory.getHalf(places[i], NEXT_HALF);
+            }
+            kept = 0;
+            for (int i = 0; i < left; i++) {
+                int row = (int) places[i];
+                places[kept] = Slab.at(origins, row);
+                kept += -row >>> (Integer.SIZE - 1);
+            }
         }
-        long bucket = placeOf(bucketCount - Integer.highestOneBit(bucketCount));
-        int row = Memory.getHalf(bucket, NEXT_HALF);
-        Memory.setHalf(bucket, NEXT_HALF, NONE);
-        bucketCount++;
-        while (row != NONE) {
-            int next = next(row);
-            link(row);
-            row = next;
+    }
+
+    private void split() {
+        addBlock();
+        long first = placeOf(bucketCount - Integer.highestOneBit(bucketCount));
+        for (int i = 0; i < BUCKETS_A_BLOCK; i++) {
+            links[i] = first + (long) i * Integer.BYTES;
+        }
+        followLinks(BUCKETS_A_BLOCK);
+        bucketCount += BUCKETS_A_BLOCK;
+        for (int i = 0; i < BUCKETS_A_BLOCK; i++) {
+            int row = Memory.getHalf(first, i);
+            Memory.setHalf(first, i, NONE);
+            while (row != NONE) {
+                int next = next(row);
+                link(row);
+                row = next;
+            }
         }
     }
 

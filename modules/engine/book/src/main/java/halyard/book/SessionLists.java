@@ -30,18 +30,20 @@ final class SessionLists {
     }
 
     void add(int order, long at) {
-        long list = rows.get(Order.session(at), Column.ORDERS);
+        long head = rows.ordersAt(Order.session(at));
+        long list = Memory.get(head, 0);
         int newest = (int) list;
         Order.setNewer(at, NONE);
         Order.setOlder(at, newest);
         if (newest != NONE) {
             Order.setNewer(orders.at(newest), order);
         }
-        rows.set(Order.session(at), Column.ORDERS, list + ONE_MORE - newest + order);
+        Memory.set(head, 0, list + ONE_MORE - newest + order);
     }
 
     void remove(int order, long at) {
-        long list = rows.get(Order.session(at), Column.ORDERS) - ONE_MORE;
+        long head = rows.ordersAt(Order.session(at));
+        long list = Memory.get(head, 0) - ONE_MORE;
         int newer = Order.newer(at);
         int older = Order.older(at);
         if (newer == NONE) {
@@ -52,6 +54,6 @@ final class SessionLists {
         if (older != NONE) {
             Order.setNewer(orders.at(older), newer);
         }
-        rows.set(Order.session(at), Column.ORDERS, list);
+        Memory.set(head, 0, list);
     }
 }

@@ -44,6 +44,12 @@ public final class SessionRows {
     public static final int END = -1;
 
     private static final int ROW_BYTES = Column.RANK.offset() + Integer.BYTES;
+    // A column's ordinal is no constant to the compiler.
+    private static final int ORDERS = Column.ORDERS.offset();
+    private static final int REPORT_NUMBER = Column.REPORT_NUMBER.offset();
+    private static final int REPORT_POSITION = Column.REPORT_POSITION.offset();
+    private static final int STAMP = Column.STAMP.offset();
+
     private static final int BLOCK_ROWS = 256;
     private static final int BLOCK_BYTES = BLOCK_ROWS * ROW_BYTES;
     private static final long[] NO_BLOCKS = new long[(SessionKey.MAX_NUMBER + 1) / BLOCK_ROWS];
@@ -68,7 +74,7 @@ public final class SessionRows {
         if (block == 0) {
             return 0;
         }
-        long place = placeIn(block, session, column);
+        long place = rowIn(block, session) + column.offset();
         long value = column.isNarrow()
                 ? Integer.toUnsignedLong(UnsafeApi.getIntVolatile(null, place))
                 : UnsafeApi.getLongVolatile(null, place);
@@ -78,13 +84,42 @@ public final class SessionRows {
 
     public void set(int session, Column column, long value) {
         long block = blockOf(session);
-        long place = placeIn(block != 0 ? block : addBlock(session), session, column);
+        long place = rowIn(block != 0 ? block : addBlock(session), session) + column.offset();
         if (column.isNarrow()) {
             UnsafeApi.putIntRelease(null, place, (int) value);
         } else {
             UnsafeApi.putLongRelease(null, place, value);
         }
         Reference.reachabilityFence(this);
+    }
+
+    /**
+     * Counts a report at a position, for the session and for its firm's session 0, and returns its number. It does nothing and returns 0
+     * unless both have this stamp.
+     */
+    public long countReport(int session, long position, long stamp) {
+        long row = rowOrZeros(session);
+        long firmRow = rowOrZeros(SessionKey.of(SessionKey.firm(session), 0));
+        if (UnsafeApi.getInt(row + STAMP) != (int) stamp || UnsafeApi.getInt(firmRow + STAMP) != (int) stamp) {
+            return 0;
+        }
+        long number = UnsafeApi.getLong(row + REPORT_NUMBER) + 1;
+        UnsafeApi.putLongRelease(null, row + REPORT_NUMBER, number);
+        UnsafeApi.putLongRelease(null, row + REPORT_POSITION, position);
+        UnsafeApi.putLongRelease(null, firmRow + REPORT_POSITION, position);
+        Reference.reachabilityFence(this);
+        return number;
+    }
+
+    /** The place of a session's {@link Column#ORDERS}, which only the books' thread uses. */
+    long ordersAt(int session) {
+        long block = blockOf(session);
+        return rowIn(block != 0 ? block : addBlock(session), session) + ORDERS;
+    }
+
+    /** The same, only to be read. It makes no row. */
+    long existingOrdersAt(int session) {
+        return rowOrZeros(session) + ORDERS;
     }
 
     /** Steps through the sessions that may have anything set, from {@link #END} to it again. */
@@ -104,8 +139,13 @@ public final class SessionRows {
         return firm < byFirm.length ? byFirm[firm][SessionKey.number(session) / BLOCK_ROWS] : 0;
     }
 
-    private static long placeIn(long block, int session, Column column) {
-        return block + (long) (SessionKey.number(session) % BLOCK_ROWS) * ROW_BYTES + column.offset();
+    private long rowOrZeros(int session) {
+        long block = blockOf(session);
+        return block == 0 ? Slab.ZERO_RECORD : rowIn(block, session);
+    }
+
+    private static long rowIn(long block, int session) {
+        return block + (long) (SessionKey.number(session) % BLOCK_ROWS) * ROW_BYTES;
     }
 
     private long addBlock(int session) {

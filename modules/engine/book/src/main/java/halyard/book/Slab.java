@@ -29,10 +29,13 @@ final class Slab {
     /** Stands in for the first page until there is a record. */
     private static final ByteBuffer ZEROS = PageReserve.take(FIRST_RECORD * Long.BYTES);
 
+    /** The place of a record of zeros. */
+    static final long ZERO_RECORD = BufferUtil.address(ZEROS);
+
     private static final ByteBuffer NO_ORIGINS = PageReserve.take(Long.BYTES);
 
     static {
-        Memory.set(BufferUtil.address(NO_ORIGINS), 0, BufferUtil.address(ZEROS));
+        Memory.set(BufferUtil.address(NO_ORIGINS), 0, ZERO_RECORD);
     }
 
     private final Pages source;

@@ -30,6 +30,7 @@ final class Tail implements BlockSource {
     private final Storage storage;
     private final List<Chunk> chunks = new ArrayList<>();
     private final ArrayDeque<Chunk> free = new ArrayDeque<>();
+    private final int chunkBytes;
     private final int maxChunks;
     private final Spare<Chunk> spare;
     private final EventBlock checker = new EventBlock();
@@ -41,7 +42,8 @@ final class Tail implements BlockSource {
         this.storage = storage;
         this.start = end;
         this.end = end;
-        maxChunks = 3 * storage.settings.batchBytes() / storage.settings.chunkBytes() + 2;
+        chunkBytes = storage.settings.chunkBytes();
+        maxChunks = 3 * storage.settings.batchBytes() / chunkBytes + 2;
         spare = new Spare<>(storage, "chunks", this::newChunk);
     }
 
@@ -135,17 +137,14 @@ final class Tail implements BlockSource {
     }
 
     Chunk chunkAt(long offset) {
-        int low = 0;
-        int high = chunks.size() - 1;
-        while (low < high) {
-            int middle = (low + high + 1) >>> 1;
-            if (chunks.get(middle).start <= offset) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
+        // All but the last are nearly full, so counting back from that one falls short by few.
+        int index = chunks.size() - 1;
+        Chunk chunk = chunks.get(index);
+        while (index > 0 && chunk.start > offset) {
+            index = (int) Math.max(0, index - 1 - (chunk.start - offset - 1) / chunkBytes);
+            chunk = chunks.get(index);
         }
-        return chunks.get(low);
+        return chunk;
     }
 
     private boolean startsBlock(long offset) {
@@ -180,6 +179,6 @@ final class Tail implements BlockSource {
     }
 
     private Chunk newChunk() {
-        return new Chunk(storage.allocateForTail(storage.settings.chunkBytes()));
+        return new Chunk(storage.allocateForTail(chunkBytes));
     }
 }

@@ -69,12 +69,12 @@ public final class SessionRecords {
     }
 
     public long nextReportNumber(int session, long position) {
+        long number = rows.countReport(session, position, stamp);
+        if (number != 0) {
+            return number;
+        }
         beforeChange(session);
-        long number = rows.get(session, Column.REPORT_NUMBER) + 1;
-        rows.set(session, Column.REPORT_NUMBER, number);
-        rows.set(session, Column.REPORT_POSITION, position);
-        rows.set(firmOf(session), Column.REPORT_POSITION, position);
-        return number;
+        return rows.countReport(session, position, stamp);
     }
 
     /** The firm's drop copies and pages of fills still have it. */
