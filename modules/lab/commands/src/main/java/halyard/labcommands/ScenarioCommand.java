@@ -89,6 +89,12 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--unmatched", description = "lagging-standby: South has the entries, but has not matched them.")
     boolean unmatched;
 
+    @Option(
+            names = "--far-mbit",
+            paramLabel = "N",
+            description = "lagging-standby: the Mbit/s of West's links. Default: ${DEFAULT-VALUE}")
+    int farMbit = 10_000;
+
     @Option(names = "--sessions", paramLabel = "N", description = "crowd: in all sites. Default: ${DEFAULT-VALUE}")
     int sessions = 10_000;
 
@@ -118,7 +124,7 @@ public final class ScenarioCommand implements Callable<Integer> {
                 actions,
                 idMemoryMb,
                 new ScenarioSize.Excess(capacity, oneShard),
-                new ScenarioSize.Lag(lag, unmatched),
+                new ScenarioSize.Lag(lag, unmatched, farMbit),
                 new ScenarioSize.Sessions(sessions, skew));
         Economy economy = new Economy(brisk, checked.orElse(Economy.CHECK_ALL));
         scenario.requireFits(size);

@@ -32,6 +32,7 @@ public final class FakeNetwork {
     private final long[] delaysNs = new long[ZONES * ZONES];
     private final long[] jittersNs = new long[ZONES * ZONES];
     private final boolean[] blocked = new boolean[ZONES * ZONES];
+    private final long[] bytesASecond = new long[ZONES * ZONES];
     private final List<Pipe> held = new ArrayList<>();
     // A dead listener stays, because its address still has a zone.
     private final Map<Address, Listener> listeners = new HashMap<>();
@@ -61,6 +62,11 @@ public final class FakeNetwork {
         windowBytes = bytes;
     }
 
+    /** Limits each link's frames that go one way, until the next {@link #heal}. */
+    public void narrow(int fromZone, int toZone, long eachBytesASecond) {
+        bytesASecond[path(fromZone, toZone)] = eachBytesASecond;
+    }
+
     /** Silently holds all that goes one way, connects and closes included, until it is unblocked. */
     public void block(int fromZone, int toZone) {
         blocked[path(fromZone, toZone)] = true;
@@ -86,9 +92,10 @@ public final class FakeNetwork {
         }
     }
 
-    /** Unblocks everything. What was held arrives late. */
+    /** Unblocks and widens everything. What was held arrives late. */
     public void heal() {
         Arrays.fill(blocked, false);
+        Arrays.fill(bytesASecond, 0);
         release();
     }
 
@@ -122,6 +129,12 @@ public final class FakeNetwork {
     long drawArrivalNs(int fromZone, int toZone) {
         int path = path(fromZone, toZone);
         return timeline.nowNs() + delaysNs[path] + dice.nextLong(jittersNs[path] + 1);
+    }
+
+    /** How long so many bytes keep a link's next ones waiting. */
+    long sendingNs(int fromZone, int toZone, int bytes) {
+        long rate = bytesASecond[path(fromZone, toZone)];
+        return rate == 0 ? 0 : bytes * 1_000_000_000L / rate;
     }
 
     void hold(Pipe pipe) {

@@ -13,6 +13,7 @@ final class Pipe {
     private final Timeline.Alarm alarm;
     private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
     private int unreadBytes;
+    private long busyUntilNs;
     private boolean ended;
     private boolean held;
 
@@ -85,12 +86,22 @@ final class Pipe {
             network.hold(this);
             return;
         }
-        while (!inFlight.isEmpty() && inFlight.getFirst().arrivalNs() <= network.timeline.nowNs()) {
-            sender.carry(inFlight.removeFirst());
+        while (!inFlight.isEmpty() && nextDueNs() <= network.timeline.nowNs()) {
+            Packet packet = inFlight.removeFirst();
+            busyUntilNs = network.timeline.nowNs() + sendingNs(packet);
+            sender.carry(packet);
         }
         if (!inFlight.isEmpty()) {
-            alarm.ringBy(inFlight.getFirst().arrivalNs());
+            alarm.ringBy(nextDueNs());
         }
+    }
+
+    private long nextDueNs() {
+        return Math.max(inFlight.getFirst().arrivalNs(), busyUntilNs);
+    }
+
+    private long sendingNs(Packet packet) {
+        return network.sendingNs(sender.zone(), sender.peerZone(), Packet.wireLength(packet.frame()));
     }
 
     private boolean isBlocked() {

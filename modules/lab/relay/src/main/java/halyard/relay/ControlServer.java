@@ -65,16 +65,26 @@ final class ControlServer implements LinkHandler {
             case "block/1" -> conditions.alsoBlocking(endNamed(words[1]));
             case "block-route/1" -> conditions.withRoute(entranceAt(words[1]), true);
             case "heal-route/1" -> conditions.withRoute(entranceAt(words[1]), false);
-            case "heal/0" -> new LinkConditions(conditions.roundTrip(), conditions.jitter(), Set.of());
+            case "heal/0" ->
+                new LinkConditions(
+                        conditions.roundTrip(), conditions.jitter(), conditions.bytesASecond(), Set.of(), Set.of());
             case "delay/2" ->
                 new LinkConditions(
                         Duration.parse(words[1]),
                         Duration.parse(words[2]),
+                        conditions.bytesASecond(),
+                        conditions.blockedFrom(),
+                        conditions.blockedPorts());
+            case "bandwidth/1" ->
+                new LinkConditions(
+                        conditions.roundTrip(),
+                        conditions.jitter(),
+                        Long.parseLong(words[1]),
                         conditions.blockedFrom(),
                         conditions.blockedPorts());
             default ->
                 throw new IllegalArgumentException(
-                        "the commands are conditions, block [SITE], heal, block-route PORT, heal-route PORT and delay ROUND-TRIP JITTER");
+                        "the commands are conditions, block [SITE], heal, block-route PORT, heal-route PORT, bandwidth BYTES-A-SECOND and delay ROUND-TRIP JITTER");
         };
     }
 

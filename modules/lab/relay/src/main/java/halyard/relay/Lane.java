@@ -15,6 +15,9 @@ final class Lane implements Duty {
 
     private final NettyLoop loop;
     private final RelaySettings settings;
+    /** By the site that sends. */
+    private final List<Wire> wires;
+
     private final Pacer pacer = new Pacer(Runtime.getRuntime().availableProcessors());
     private final SplittableRandom random = new SplittableRandom();
 
@@ -24,7 +27,8 @@ final class Lane implements Duty {
     private final List<Passage> passages = new ArrayList<>();
     private LinkConditions conditions;
 
-    Lane(NettyLoop loop, RelaySettings settings, LinkConditions conditions) {
+    Lane(NettyLoop loop, RelaySettings settings, List<Wire> wires, LinkConditions conditions) {
+        this.wires = wires;
         this.loop = loop;
         this.settings = settings;
         this.conditions = conditions;
@@ -72,6 +76,15 @@ final class Lane implements Duty {
 
     long oneWayNs() {
         return (conditions.roundTrip().toNanos() + 1) / 2;
+    }
+
+    /** Returns when the last of the bytes has left the site. */
+    long send(Site from, int bytes, long nowNs) {
+        return wires.get(from.ordinal()).carry(bytes, conditions.bytesASecond(), nowNs);
+    }
+
+    long bytesAMillisecond() {
+        return conditions.bytesASecond() / 1000;
     }
 
     /** The time of one crossing, with its jitter. */

@@ -18,6 +18,11 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     /** Small, so that bulk on one connection doesn't delay the next. */
     private static final int READ_SIZE = 32 * 1024;
 
+    private static final int LEAST_READ_SIZE = 1460;
+
+    /** A connection waits once its bytes have queued for this long, so all get a like share of a full link. */
+    private static final long MAX_QUEUED_NS = 2_000_000;
+
     private static final int READS_PER_TURN = 2;
 
     /** Left to grow, the kernel's buffer would hide megabytes of back-pressure from the sender. */
@@ -38,6 +43,8 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     private @Nullable SocketChannel source;
     private boolean connected;
     private long holdUntilNs;
+    private long mayReadNs;
+    private boolean paused;
     private long endDueNs = Lane.NEVER;
     private boolean finished;
 
@@ -102,7 +109,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     }
 
     boolean isBusy() {
-        return !finished && (!chunks.isEmpty() || hasEnded() || window.room() <= 0);
+        return !finished && (!chunks.isEmpty() || hasEnded() || paused);
     }
 
     void abandon() {
@@ -127,8 +134,10 @@ final class Pipe extends ChannelInboundHandlerAdapter {
         }
         traffic.onRead(nowNs);
         window.onSent(chunk.readableBytes());
+        long leftNs = lane.send(from, chunk.readableBytes(), nowNs);
         chunks.add(trimmed(chunk));
-        dueTimesNs.addLong(nowNs + lane.drawCrossingNs());
+        dueTimesNs.addLong(leftNs + lane.drawCrossingNs());
+        mayReadNs = leftNs - MAX_QUEUED_NS;
         takeAcks(nowNs);
         onBusy.run();
     }
@@ -173,15 +182,19 @@ final class Pipe extends ChannelInboundHandlerAdapter {
         return chunks.isEmpty() ? Lane.NEVER : passage.arrivalNs(from, Math.max(holdUntilNs, dueTimesNs.peekLong()));
     }
 
-    /** Reads only while the window has room. Returns when a full one will open. */
+    /** Reads only while the window and the wire have room. Returns when that may next change. */
     private long takeAcks(long nowNs) {
         while (nowNs >= passage.arrivalNs(to, window.nextAckNs())) {
             window.takeAck();
         }
-        if (source != null && source.config().isAutoRead() != (window.room() > 0)) {
-            source.config().setAutoRead(window.room() > 0);
+        paused = window.room() <= 0 || nowNs < mayReadNs;
+        if (source != null && source.config().isAutoRead() == paused) {
+            source.config().setAutoRead(!paused);
         }
-        return window.room() > 0 ? Lane.NEVER : passage.arrivalNs(to, window.nextAckNs());
+        if (window.room() <= 0) {
+            return passage.arrivalNs(to, window.nextAckNs());
+        }
+        return paused ? mayReadNs : Lane.NEVER;
     }
 
     private void closeSource() {
@@ -212,7 +225,8 @@ final class Pipe extends ChannelInboundHandlerAdapter {
                 @Override
                 public int guess() {
                     // Netty reads a closed peer's last bytes even when we have paused.
-                    return finished || window.room() <= 0 ? READ_SIZE : (int) Math.min(READ_SIZE, window.room());
+                    long share = Math.max(LEAST_READ_SIZE, Math.min(READ_SIZE, lane.bytesAMillisecond()));
+                    return finished || window.room() <= 0 ? READ_SIZE : (int) Math.min(share, window.room());
                 }
             };
         }

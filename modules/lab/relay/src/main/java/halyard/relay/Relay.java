@@ -1,5 +1,6 @@
 package halyard.relay;
 
+import halyard.orders.Site;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
 import java.time.Duration;
@@ -9,8 +10,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Carries TCP connections between two sites with the delay, the window and the faults of a real link. */
+/** Carries TCP connections between two sites with the delay, the window, the bandwidth and the faults of a real link. */
 public final class Relay implements AutoCloseable {
     private static final int CORES_PER_LANE = 8;
     private static final int MAX_LANES = 2;
@@ -37,11 +39,12 @@ public final class Relay implements AutoCloseable {
     /** Returns once every route is served, or throws. The control port opens last, so an answer there means ready. */
     public void start(List<Route> routes) {
         var conditions = new LinkConditions(settings.roundTrip(), settings.jitter(), Set.of());
+        List<Wire> wires = Stream.generate(Wire::new).limit(Site.COUNT).toList();
         // One thread would add its own queueing to the delay at the venue's peak.
         int maxLanes = settings.roundTrip().compareTo(LONG_LINK) < 0 ? MAX_LANES : 1;
         int laneCount = Math.max(1, Math.min(maxLanes, Runtime.getRuntime().availableProcessors() / CORES_PER_LANE));
         for (int i = 0; i < Math.min(laneCount, routes.size()); i++) {
-            Lane lane = new Lane(new NettyLoop(name() + "-" + i, 0, onFailure), settings, conditions);
+            Lane lane = new Lane(new NettyLoop(name() + "-" + i, 0, onFailure), settings, wires, conditions);
             lanes.add(lane);
             List<Route> share = new ArrayList<>();
             for (int next = i; next < routes.size(); next += laneCount) {

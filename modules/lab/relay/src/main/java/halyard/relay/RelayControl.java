@@ -47,7 +47,7 @@ public final class RelayControl {
         ask("heal-route " + entrance.port());
     }
 
-    /** Lifts all blocks. The delay stays as it is. */
+    /** Lifts all blocks. The delay and the bandwidth stay as they are. */
     public void heal() {
         ask("heal");
     }
@@ -55,6 +55,11 @@ public final class RelayControl {
     /** Changes the delay of all that is sent from now on. */
     public void setDelay(Duration roundTrip, Duration jitter) {
         ask("delay " + roundTrip + " " + jitter);
+    }
+
+    /** Limits each direction, over all its connections. */
+    public void setBandwidth(long bytesASecond) {
+        ask("bandwidth " + bytesASecond);
     }
 
     /** An answer also shows that the relay serves all its routes. */

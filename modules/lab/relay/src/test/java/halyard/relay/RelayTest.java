@@ -105,6 +105,23 @@ class RelayTest {
     }
 
     @Test
+    void twoStreamsShareTheBandwidth() throws Exception {
+        start(settings);
+        control.setBandwidth(2_000_000);
+        byte[] bytes = new byte[200_000];
+        new Random(1).nextBytes(bytes);
+        List<Socket> ends = List.of(dial(), accept(), dial(), accept());
+        long startNs = System.nanoTime();
+        var sent = CompletableFuture.runAsync(() -> write(ends.get(0), bytes));
+        var sentToo = CompletableFuture.runAsync(() -> write(ends.get(2), bytes));
+
+        assertThat(ends.get(1).getInputStream().readNBytes(bytes.length)).isEqualTo(bytes);
+        assertThat(ends.get(3).getInputStream().readNBytes(bytes.length)).isEqualTo(bytes);
+        assertThat(since(startNs)).isGreaterThanOrEqualTo(ofMillis(200));
+        CompletableFuture.allOf(sent, sentToo).join();
+    }
+
+    @Test
     void aReaderThatStopsHoldsTheSenderBackAndLosesNothing() throws Exception {
         start(settings.withInFlightBytes(100_000));
         try (SocketChannel north = SocketChannel.open(new InetSocketAddress(entrance.host(), entrance.port()))) {

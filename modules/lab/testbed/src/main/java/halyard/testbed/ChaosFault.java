@@ -14,6 +14,7 @@ public enum ChaosFault {
     ISOLATE,
     CUT,
     ONE_WAY_CUT,
+    SLOW_LINK,
     HANDOVER,
     EMPTY_DISK,
     OLD_DISK,

@@ -49,6 +49,7 @@ final class FaultInjector {
             case CUT -> outlast("cut " + site + " from " + other, () -> cluster.cut(site, other, false), span, site);
             case ONE_WAY_CUT ->
                 outlast("drop what " + site + " sends to " + other, () -> cluster.cut(site, other, true), span, site);
+            case SLOW_LINK -> slowNearLink(1L << random.nextInt(12, 20), span);
             case KILL_ALL_SITES -> killAllSites();
             case ROLLING_RESTART -> restartInTurn(site);
             case KILL_GATEWAYS -> killGateways(random.nextBoolean() ? List.of(site) : List.of(Site.values()));
@@ -89,6 +90,17 @@ final class FaultInjector {
         cluster.kill(engine(crashed));
         cluster.upWithout(lost.toString(), LocalCluster.DEFAULT_PATIENCE);
         requireTrading("after the crash", List.of(crashed));
+    }
+
+    /** Both near sites must keep up, though each is the other's standby. */
+    private void slowNearLink(long bytesASecond, Duration span) {
+        narrator.accept("narrow the link between north and south to " + (bytesASecond >> 10) + " KB/s for "
+                + span.toMillis() + " ms or more");
+        SiteLink link = cluster.link(Site.NORTH, Site.SOUTH);
+        link.narrow(cluster.venue(), bytesASecond);
+        Wait.sleep(span);
+        othersThan(Site.WEST).forEach(site -> requireTrading("in " + site + " during the fault", List.of(site)));
+        link.widen(cluster.venue());
     }
 
     private void killAllSites() {

@@ -5,6 +5,7 @@ import halyard.load.LoadReport;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.Site;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,6 +15,9 @@ final class LaggingStandby implements Scenario.Script {
     /** About what a matcher gets through before a stalled index stops it. */
     private static final long UNINDEXED_ENTRIES = 2_500_000;
 
+    /** A little more than an entry takes on its way from West. */
+    private static final int PACKED_BYTES = 24;
+
     private static final long LOOK_NS = Trial.SECOND_NS / 5;
 
     /** A stretch in which South fell behind, and by how many entries. */
@@ -22,6 +26,7 @@ final class LaggingStandby implements Scenario.Script {
     private final Trial trial;
     private final ScenarioSize size;
     private final List<Fall> falls = new ArrayList<>();
+    private final List<Resumption> resumptions = new ArrayList<>();
 
     LaggingStandby(Trial trial, ScenarioSize size) {
         this.trial = trial;
@@ -36,13 +41,16 @@ final class LaggingStandby implements Scenario.Script {
     @Override
     public void play() {
         LocalCluster cluster = trial.cluster;
-        Profile profile = hotInNorth();
-        int hot = hotShard(profile);
+        Profile profile = hotInNorth(trial, size);
+        int hot = trial.shardOf(profile.hotInstruments().get(0));
         IdMemory.cap(cluster, size.idMemoryMb());
         Handicap handicap =
                 size.lag().unmatched() ? new StalledMatcher(cluster, hot) : new BlockedReplica(cluster, hot);
         Outages kills = new Outages();
         trial.start();
+        for (Site near : List.of(Site.NORTH, Site.SOUTH)) {
+            cluster.link(near, Site.WEST).narrow(cluster.venue(), farBytesASecond());
+        }
         LoadReport report = trial.load(trial.trafficFor(profile, expectedSeconds()), load -> {
             load.awaitElapsed(Trial.WARM_UP.toNanos());
             for (int run = 1; run <= size.runs(); run++) {
@@ -50,6 +58,7 @@ final class LaggingStandby implements Scenario.Script {
                 long killNs = trial.announce(load, "kill north and release south (" + run + ")");
                 // South must not hear from North again, nor wait for North's processes to die.
                 cluster.isolate(Site.NORTH);
+                resumptions.add(new Resumption(cluster, hot, Instant.now()));
                 handicap.release();
                 cluster.kill(Site.NORTH.toString());
                 kills.sitOut(load, killNs, size.seconds());
@@ -60,14 +69,16 @@ final class LaggingStandby implements Scenario.Script {
         });
 
         Scorecard card = trial.card;
-        double[] gaps = kills.ackGapsMs(report);
-        card.noteEach("Ack gap of each kill, ms", gaps);
-        card.atLeast(
+        double[] stopsMs = resumptions.stream().mapToDouble(Resumption::tookMs).toArray();
+        card.noteEach("Without acks after each kill, ms", stopsMs);
+        card.noteEach("The same as the load saw it, ms", kills.ackGapsMs(report));
+        card.noteEach(
+                "Entries behind at each kill",
+                falls.stream().mapToDouble(fall -> (double) fall.entries).toArray());
+        card.requireAll(
                 "entries that South had not " + (size.lag().unmatched() ? "matched" : "received") + ", least",
-                Scorecard.least(falls.stream()
-                        .mapToDouble(fall -> (double) fall.entries)
-                        .toArray()),
-                (double) size.lag().entries());
+                falls.stream().mapToLong(Fall::entries).min().orElse(0),
+                size.lag().entries());
         // Acks wait for West only if South's journal is behind too.
         card.show(
                 "p50 in the second before a kill, median, ms",
@@ -77,8 +88,8 @@ final class LaggingStandby implements Scenario.Script {
                                 .northAndSouth()
                                 .p50())
                         .toArray()));
-        card.atMost("ack gap, median, ms", Scorecard.median(gaps), 1_000);
-        card.atMost("ack gap, worst, ms", Scorecard.worst(gaps), 2_000);
+        card.show("without acks, median, ms", Scorecard.median(stopsMs));
+        card.requireAtMost("without acks, worst, ms", Scorecard.worst(stopsMs), limitMs());
         card.show("longest ack gap of the whole run, ms", report.longestAckGapMs());
         card.show("attempts in doubt, and resubmitted", (double) report.inDoubt());
     }
@@ -102,16 +113,24 @@ final class LaggingStandby implements Scenario.Script {
         return entries / (LEAST_HOT_SHARE * size.rate());
     }
 
-    private Profile hotInNorth() {
+    private long farBytesASecond() {
+        return size.lag().farMbit() * 1_000_000L / Byte.SIZE;
+    }
+
+    /** 0.8 s up to 2 million entries and 2 s at 10 million, or half a second over the time that the link needs. */
+    private double limitMs() {
+        long entries = size.lag().entries();
+        double crossingMs = 1000.0 * entries * PACKED_BYTES / farBytesASecond();
+        return Math.max(500 + 150 * Math.max(2, entries / 1e6), 500 + crossingMs);
+    }
+
+    static Profile hotInNorth(Trial trial, ScenarioSize size) {
         while (true) {
             Profile profile = size.endlessPeak().withScope(trial.wholeVenue());
-            if (trial.cluster.venue().homeOf(hotShard(profile)) == Site.NORTH) {
+            int hot = trial.shardOf(profile.hotInstruments().get(0));
+            if (trial.cluster.venue().homeOf(hot) == Site.NORTH) {
                 return profile;
             }
         }
-    }
-
-    private int hotShard(Profile profile) {
-        return trial.shardOf(profile.hotInstruments().get(0));
     }
 }

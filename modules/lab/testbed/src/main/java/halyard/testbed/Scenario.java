@@ -28,6 +28,7 @@ public enum Scenario {
     SURGE(90, 1, Surge::new),
     PARTITIONED_PRIMARY(3, 5, PartitionedPrimary::new),
     LAGGING_STANDBY(3, 20, LaggingStandby::new),
+    SLOW_LINK(15, 3, SlowLink::new),
     FAIRNESS(8, 1, Fairness::new),
     NOISY_CANCELS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.CANCELS)),
     NOISY_ORDERS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.ORDERS)),

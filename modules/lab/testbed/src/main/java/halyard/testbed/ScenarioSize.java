@@ -43,9 +43,14 @@ public record ScenarioSize(
         }
     }
 
-    /** How far a standby falls behind, and whether it has those entries and has only not matched them. */
-    public record Lag(long entries, boolean unmatched) {
+    /**
+     * How far a standby falls behind, and whether it has those entries and has only not matched them.
+     *
+     * @param farMbit the bandwidth of West's links
+     */
+    public record Lag(long entries, boolean unmatched, int farMbit) {
         public Lag {
+            requireWithin("--far-mbit", farMbit, 1, 1_000_000);
             requireWithin("--lag", entries, 1, 1_000_000_000);
         }
     }

@@ -2,6 +2,7 @@ package halyard.testbed;
 
 import halyard.admin.ClusterException;
 import halyard.orders.Site;
+import halyard.relay.LinkConditions;
 import halyard.relay.RelayControl;
 import halyard.relay.RelaySettings;
 import halyard.runtime.Address;
@@ -51,6 +52,15 @@ public record SiteLink(Site first, Site second, Address control, double roundTri
     /** Until it is stretched again or its relay restarts. A factor of 1 is the link as it was made. */
     void stretch(Venue venue, double factor) {
         relay(venue).setDelay(duration(factor * roundTripMs), duration(jitterMs));
+    }
+
+    /** Until it is widened or its relay restarts. */
+    void narrow(Venue venue, long bytesASecond) {
+        relay(venue).setBandwidth(bytesASecond);
+    }
+
+    void widen(Venue venue) {
+        narrow(venue, LinkConditions.UNLIMITED);
     }
 
     RelayControl relay(Venue venue) {
