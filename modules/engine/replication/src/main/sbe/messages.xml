@@ -74,6 +74,8 @@
     <field name="diskLow" id="33" type="Bool" sinceVersion="1" description="Its disk is nearly full."/>
     <field name="proposedAfterEpoch" id="34" type="int32" sinceVersion="2" description="In a proposal to this peer, the epoch of the last batch before the start record. Otherwise 0."/>
     <field name="parcelsTaken" id="35" type="int64" sinceVersion="3"/>
+    <field name="parcelsArrived" id="38" type="int64" description="Those beyond the taken ones wait for room in its journal."/>
+    <field name="parcelLimit" id="39" type="int64" description="The offset that parcels may not pass."/>
     <field name="readRound" id="36" type="int64" sinceVersion="4" description="Raised for each query that must be fresh."/>
     <field name="readRoundHeard" id="37" type="int64" sinceVersion="4" description="The receiver's."/>
     <field name="orderCapacity" id="50" type="int64" sinceVersion="4" description="The resting orders that its memory has room for."/>
@@ -108,7 +110,7 @@
     <field name="journalOffset" id="4" type="int64"/>
     <data name="batches" id="5" type="Bytes"/>
   </sbe:message>
-  <sbe:message name="Parcel" id="4" sinceVersion="3" description="An Entries on a lane. An empty one on the link marks where the Entries change from the link to the lanes, or back.">
+  <sbe:message name="Parcel" id="4" sinceVersion="3" description="An Entries of final batches on a lane. An empty one on the link marks where the Entries change from the link to the lanes, or back.">
     <field name="sequence" id="1" type="int64" description="From 1 for each link. 0 only keeps a lane in use."/>
     <data name="zstd" id="2" type="Bytes"/>
   </sbe:message>

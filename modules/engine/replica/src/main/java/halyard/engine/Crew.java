@@ -1,6 +1,5 @@
 package halyard.engine;
 
-import halyard.journal.CommitLog;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Disk;
@@ -12,7 +11,6 @@ import halyard.runtime.Loop;
 import halyard.runtime.Trunks;
 import halyard.venue.Venue;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 
@@ -38,8 +36,7 @@ public final class Crew {
 
     /** Opens a replica that shares its disk with no other, and keeps the commit log in its own folder. */
     public ShardReplica open(int shard, Disk disk, ReplicaSettings settings) {
-        var log = new CommitLog(disk, settings.journal(), 1);
-        return new ShardReplica(venue, site, shard, loopOf(shard), disk, log, new AtomicLong(), settings);
+        return new ShardReplica(venue, site, shard, loopOf(shard), disk, Commons.open(disk, settings, 1), settings);
     }
 
     /** Has the replicas listen, and returns the thread's duty. */

@@ -1,7 +1,6 @@
 package halyard.engine;
 
 import halyard.book.PageReserve;
-import halyard.journal.CommitLog;
 import halyard.journal.JournalDevice;
 import halyard.journal.NodeFolder;
 import halyard.journal.ReplicaIdentity;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -46,13 +44,12 @@ public final class EngineProcess {
         var budget = MemoryBudget.ofThisProcess(node.shards().size(), venue.tuning());
         System.out.println(NettyLoop.logLine(node.name(), budget.toString()));
         var settings = ReplicaSettings.of(venue.tuning(), budget.idBytes(), budget.orders());
-        var ordersOnDisk = new AtomicLong();
         IntFunction<Disk> shardFolders = shardFoldersIn(dataDir);
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
             Disk logFolder = prepareFolders(venue, node, dataDir, settings);
-            var log = new CommitLog(logFolder, settings.journal(), node.shards().size());
-            Opener opener = (shard, loop) -> new ShardReplica(
-                    venue, node.site(), shard, loop, shardFolders.apply(shard), log, ordersOnDisk, settings);
+            var commons = Commons.open(logFolder, settings, node.shards().size(), budget.backlogBytes());
+            Opener opener = (shard, loop) ->
+                    new ShardReplica(venue, node.site(), shard, loop, shardFolders.apply(shard), commons, settings);
             List<Running> running = venue.crewsOf(node).parallelStream()
                     .flatMap(shards -> start(venue, node, shards, opener))
                     .toList();

@@ -2,6 +2,7 @@ package halyard.engine;
 
 import halyard.book.Books;
 import halyard.history.HistorySettings;
+import halyard.journal.JournalSettings;
 import halyard.runtime.DirectMemory;
 import halyard.venue.Tuning;
 
@@ -10,8 +11,9 @@ import halyard.venue.Tuning;
  *
  * @param idBytes each replica's cap for client IDs
  * @param orders how many resting orders each replica has room for, whatever their IDs and prices
+ * @param backlogBytes the heap that all replicas together have for the compressed journal of one that is far behind
  */
-public record MemoryBudget(long totalBytes, long idBytes, long orders) {
+public record MemoryBudget(long totalBytes, long idBytes, long orders, long backlogBytes) {
     /** Four shards' full risk controls fit in it, beside their books. */
     public static final long LEAST_DEFAULT_HEAP_MB = 640;
 
@@ -32,6 +34,8 @@ public record MemoryBudget(long totalBytes, long idBytes, long orders) {
     private static final long HEAP_OF_AN_ORDER = 72;
     /** The fills of one action wait on the heap for its ack. This is counted for one shard only. */
     private static final int HEAP_TO_SWEEP_AN_ORDER = 160;
+    /** Backlogs get so small a part of the orders' heap because less costs only a little time. */
+    private static final int PARTS_FOR_ONE_OF_BACKLOGS = 12;
     /** An auction's volumes are exact for only a little more. */
     private static final long MOST_ORDERS = 17_000_000;
 
@@ -44,6 +48,11 @@ public record MemoryBudget(long totalBytes, long idBytes, long orders) {
     /** The least direct memory that an engine runs with. */
     public static long leastMb(int shards) {
         return (buffersOf(shards) + shards * HistorySettings.MIN_MEMORY_BYTES * PARTS_FOR_ONE_OF_IDS) / MB;
+    }
+
+    /** Enough to have 12 million entries compressed. */
+    static long mostForBacklogs(JournalSettings journal) {
+        return 12L * journal.memory();
     }
 
     private static long buffersOf(int shards) {
@@ -69,8 +78,11 @@ public record MemoryBudget(long totalBytes, long idBytes, long orders) {
         long freeHeap = heapBytes - shards * HEAP_OF_A_SHARD;
         // A heap that is too small for full tables must still leave room for orders.
         long heapOfOrders = Math.max(freeHeap / 3, freeHeap - shards * HEAP_OF_RISK_CONTROLS);
-        long byHeap = heapOfOrders / (HEAP_TO_SWEEP_AN_ORDER + shards * HEAP_OF_AN_ORDER);
-        return new MemoryBudget(directBytes, idBytes, Math.min(MOST_ORDERS, Math.min(byDirect, byHeap)));
+        long backlogBytes = Math.min(
+                heapOfOrders / PARTS_FOR_ONE_OF_BACKLOGS,
+                mostForBacklogs(JournalSettings.withSegmentMb(tuning.journalSegmentMb())));
+        long byHeap = (heapOfOrders - backlogBytes) / (HEAP_TO_SWEEP_AN_ORDER + shards * HEAP_OF_AN_ORDER);
+        return new MemoryBudget(directBytes, idBytes, Math.min(MOST_ORDERS, Math.min(byDirect, byHeap)), backlogBytes);
     }
 
     @Override

@@ -25,7 +25,6 @@ import halyard.engine.sequencer.SessionWrites;
 import halyard.engine.sequencer.SyncWatch;
 import halyard.engine.sequencer.VenueFiles;
 import halyard.history.History;
-import halyard.journal.CommitLog;
 import halyard.journal.Journal;
 import halyard.journal.ReplicaIdentity;
 import halyard.orders.MarketControl;
@@ -40,7 +39,6 @@ import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.Venue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -53,11 +51,15 @@ import java.util.function.LongConsumer;
  */
 public final class ShardReplica implements Duty {
     private static final int MAX_FRAME = 1 << 20;
+    /** From the far site, the journal fills a peer many times as fast as a checkpoint and its history would. */
+    private static final int FURTHER_KEPT_WHEN_FAR = 31;
+
     /** A backlog of so many steps of credit means that gateways are holding orders back. */
     private static final int OVERLOAD_STEPS = 48;
 
     private final Loop loop;
     private final int shard;
+    private final boolean isFar;
     private final Address address;
     private final ReplicaSettings settings;
     private final Journal journal;
@@ -83,24 +85,14 @@ public final class ShardReplica implements Duty {
 
     /** A replica outside any crew, with the commit log in its own folder. It listens, for plain links only. */
     public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
-        this(venue, site, shard, loop, disk, new CommitLog(disk, settings.journal(), 1), new AtomicLong(), settings);
+        this(venue, site, shard, loop, disk, Commons.open(disk, settings, 1), settings);
         loop.listen(address, MAX_FRAME, inboundLinks::accept);
     }
 
-    /**
-     * Opens the folder, on any thread while the loop waits. Blocks, and throws if the folder is another replica's.
-     *
-     * @param ordersOnDisk one counter, from 0, for all the replicas that share the disk
-     */
+    /** Opens the folder, on any thread while the loop waits. Blocks, and throws if the folder is another replica's. */
     public ShardReplica(
-            Venue venue,
-            Site site,
-            int shard,
-            Loop loop,
-            Disk disk,
-            CommitLog log,
-            AtomicLong ordersOnDisk,
-            ReplicaSettings settings) {
+            Venue venue, Site site, int shard, Loop loop, Disk disk, Commons commons, ReplicaSettings settings) {
+        isFar = venue.geography().isFar(site);
         this.loop = loop;
         this.shard = shard;
         this.settings = settings;
@@ -111,8 +103,9 @@ public final class ShardReplica implements Duty {
             return disk.mapScratch(bytes);
         });
         MatchedState state = OwnCheckpoint.load(disk, identity, settings.journal(), bookMemory, loop);
-        journal = new Journal(loop, disk.folder("journal"), log, settings.journal(), identity, state.anchor());
-        replication = new Replication(venue, site, shard, loop, journal);
+        journal =
+                new Journal(loop, disk.folder("journal"), commons.log(), settings.journal(), identity, state.anchor());
+        replication = new Replication(venue, site, shard, loop, journal, commons.backlogs());
         replication.capacities().setOrders(settings.maxOpenOrders());
         loop.log("starts at position " + state.position + ", with " + (journal.end() - state.journalOffset)
                 + " bytes of journal after it");
@@ -161,7 +154,7 @@ public final class ShardReplica implements Duty {
         feed = new MatcherFeed(journal, crossing, new BatchTimes(loop, journal, replication));
         room = new Room(loop, journal, replication, census, settings.reservedDiskBytes());
         sequencer = new Sequencer(loop, journal, replication, matcher, ids, room, settings.maxInFlightBytes());
-        space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);
+        space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), commons.ordersOnDisk());
         admission = new Admission(replication, sequencer, matcher, room, pulse, settings.maxWaiting());
         controls = new Controls(loop, shard, venue.shardCount(), matcher, sequencer, admission);
         sessionWrites = new SessionWrites(matcher, sequencer, admission, room);
@@ -326,9 +319,12 @@ public final class ShardReplica implements Duty {
         }
         long neededByPeers = Math.min(replication.neededByPeersFrom(), matcher.progress.neededByCopiesFrom);
         long replayFrom = matcher.progress.replayFrom;
-        long keepFrom = Math.max(
-                replayFrom - settings.maxKeptBytes(),
-                Math.min(neededByPeers, replayFrom - settings.checkpointBytes() / 2));
+        long oldest = replayFrom - settings.maxKeptBytes();
+        if (isFar) {
+            replication.keepsOnlyForAcksBefore(oldest);
+            oldest -= Math.min(FURTHER_KEPT_WHEN_FAR * settings.maxKeptBytes(), space.spareBytes());
+        }
+        long keepFrom = Math.max(oldest, Math.min(neededByPeers, replayFrom - settings.checkpointBytes() / 2));
         return journal.work(nowNs, Math.max(0, keepFrom));
     }
 

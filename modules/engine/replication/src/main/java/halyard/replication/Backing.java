@@ -17,6 +17,7 @@ final class Backing {
     private final Timeouts timeouts;
     private final Loop loop;
     private final Recovery recovery;
+    private final Detour detour;
     private @Nullable Peer checkpointSource;
     private @Nullable Site passedOver;
 
@@ -27,6 +28,7 @@ final class Backing {
         this.timeouts = timeouts;
         this.loop = loop;
         journal = self.journal;
+        detour = new Detour(self, timeouts, loop);
         recovery = new Recovery(self, peers);
     }
 
@@ -73,6 +75,11 @@ final class Backing {
     private void chooseSource(@Nullable Peer primary, long nowNs) {
         Peer lastSource = checkpointSource;
         checkpointSource = null;
+        Peer other = peers[0] == primary ? peers[1] : peers[0];
+        if (primary != null && detour.isTaken(primary, other, nowNs)) {
+            intake.want(Stream.FINAL, other);
+            return;
+        }
         boolean audible = primary != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
         if (primary != null && audible && primary.said.journalStart() <= neededFrom(primary)) {
             intake.want(Stream.LEAD, primary);

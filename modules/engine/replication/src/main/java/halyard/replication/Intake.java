@@ -88,6 +88,9 @@ final class Intake {
 
     private boolean isWanted(Peer from, EntriesDecoder entries) {
         boolean ofAnotherEpoch = entries.epoch() != epoch || epoch < self.promised();
+        if (stream == Stream.LEAD && entries.streamRaw() == Stream.FINAL.value()) {
+            return from == source && epoch == self.promised(); // They were on their way as it was elected.
+        }
         return from == source && entries.streamRaw() == stream.value() && (stream == Stream.FINAL || !ofAnotherEpoch);
     }
 

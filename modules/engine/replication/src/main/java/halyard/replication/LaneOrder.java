@@ -6,7 +6,10 @@ import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.ParcelDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -20,7 +23,7 @@ final class LaneOrder {
     static final int LINK = 0;
 
     /** More than a peer sends beyond what this replica has synced. */
-    private static final long MAX_PARKED_BYTES = 64 << 20;
+    private static final long MAX_PARKED_BYTES = 128 << 20;
 
     private static final int BYTES_FOR_BOOKKEEPING = 128;
 
@@ -35,17 +38,33 @@ final class LaneOrder {
     }
 
     private final Parcels parcels;
+    private final LongSupplier room;
+    private final Executor later;
     private final Consumer<DirectBuffer> reader;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final Long2ObjectHashMap<Parked> parked = new Long2ObjectHashMap<>();
+    // Each counts parcels from the first, without a gap.
+    private long arrived;
+    private long begun;
     private long taken;
+
     private long lastOnLink;
     private long parkedBytes;
     private long movedNs;
 
-    LaneOrder(Parcels parcels, Consumer<DirectBuffer> reader) {
+    /**
+     * @param room how many more bytes of batches the reader can take. Parcels stay packed until they fit.
+     * @param later runs each step that no frame has caused, if the link lasts. Such a step may throw as a frame's does.
+     */
+    LaneOrder(Parcels parcels, LongSupplier room, Executor later, Consumer<DirectBuffer> reader) {
         this.parcels = parcels;
+        this.room = room;
+        this.later = later;
         this.reader = reader;
+    }
+
+    long parcelsArrived() {
+        return arrived;
     }
 
     long parcelsTaken() {
@@ -54,7 +73,14 @@ final class LaneOrder {
 
     /** How long the parcel that is due has kept later ones waiting. */
     long stalledNs(long nowNs) {
-        return parked.isEmpty() ? 0 : nowNs - movedNs;
+        return hasGap() ? nowNs - movedNs : 0;
+    }
+
+    /** Call it in each turn. */
+    void work() {
+        if (begun < arrived) {
+            later.execute(this::beginDue);
+        }
     }
 
     void excuse(long pauseNs) {
@@ -88,20 +114,52 @@ final class LaneOrder {
         if (sequence <= taken || parked.containsKey(sequence)) {
             return false;
         }
-        movedNs = parked.isEmpty() ? nowNs : movedNs;
+        movedNs = hasGap() ? movedNs : nowNs;
         lastOnLink = lane == LINK ? sequence : lastOnLink;
         parked.put(sequence, new Parked(count(Parcels.packedIn(frame), 1)));
-        for (Parked due = parked.remove(taken + 1); due != null; due = parked.remove(taken + 1)) {
-            taken++;
+        while (parked.containsKey(arrived + 1)) {
+            arrived++;
             movedNs = nowNs;
-            if (count(due.packed, -1).length > 0) {
-                reader.accept(parcels.unpack(due.packed));
-            }
-            for (byte[] follower : due.followers) {
-                reader.accept(new UnsafeBuffer(count(follower, -1)));
+        }
+        beginDue();
+        return true;
+    }
+
+    private boolean hasGap() {
+        return parked.size() > arrived - taken;
+    }
+
+    private void beginDue() {
+        while (begun < arrived) {
+            byte[] packed = Objects.requireNonNull(parked.get(begun + 1)).packed;
+            if (packed.length == 0 && begun == taken) {
+                begun++;
+                finishNext();
+            } else if (packed.length > 0
+                    && parcels.isFree()
+                    && room.getAsLong() >= (begun - taken + 1) * parcels.maxContents()) {
+                begun++;
+                parcels.unpack(packed, frame -> later.execute(() -> onUnpacked(frame)));
+            } else {
+                return;
             }
         }
-        return true;
+    }
+
+    private void onUnpacked(DirectBuffer frame) {
+        if (frame.capacity() == 0) {
+            throw new MalformedDataException("a parcel was damaged on its way");
+        }
+        reader.accept(frame);
+        finishNext();
+    }
+
+    private void finishNext() {
+        Parked done = Objects.requireNonNull(parked.remove(++taken));
+        count(done.packed, -1);
+        for (byte[] follower : done.followers) {
+            reader.accept(new UnsafeBuffer(count(follower, -1)));
+        }
     }
 
     private byte[] count(byte[] bytes, long sign) {

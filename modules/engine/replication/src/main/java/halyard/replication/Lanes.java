@@ -18,18 +18,20 @@ final class Lanes {
 
     private static final class Sent {
         final long sequence;
-        final byte[] packed;
+        final byte[] head;
+        final byte[] rest;
         int lane;
         long sentNs;
 
-        Sent(long sequence, byte[] packed) {
+        Sent(long sequence, byte[] head, byte[] rest) {
             this.sequence = sequence;
-            this.packed = packed;
+            this.head = head;
+            this.rest = rest;
         }
     }
 
     private final @Nullable Link[] links = new Link[COUNT + 1];
-    /** Those that the peer has not yet taken, oldest first. The peer's room for batches bounds them. */
+    /** Those that have not yet reached the peer, oldest first. The peer's room for batches bounds them. */
     private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
 
     private final BitSet stalled = new BitSet();
@@ -60,7 +62,7 @@ final class Lanes {
         return false;
     }
 
-    /** How long the peer has taken nothing, though a parcel was on its way. */
+    /** How long nothing has reached the peer, though a parcel was on its way. */
     long stalledNs(long nowNs) {
         return unconfirmed.isEmpty() ? 0 : nowNs - Math.max(movedNs, unconfirmed.element().sentNs);
     }
@@ -83,12 +85,12 @@ final class Lanes {
     void use(boolean lanes, Link link, Parcels parcels) {
         if (lanes != inUse) {
             inUse = lanes;
-            parcels.send(link, ++sent, EMPTY);
+            parcels.send(link, ++sent, EMPTY, EMPTY);
         }
     }
 
-    void send(Parcels parcels, int contentsLength, long nowNs) {
-        unconfirmed.add(new Sent(++sent, parcels.pack(contentsLength)));
+    void send(Parcels parcels, byte[] head, byte[] rest, long nowNs) {
+        unconfirmed.add(new Sent(++sent, head, rest));
         dispatch(unconfirmed.getLast(), parcels, nowNs);
     }
 
@@ -96,15 +98,15 @@ final class Lanes {
      * A connection that has lost packets can stand still for a second while the others are idle. So when the peer has
      * awaited one parcel for {@code patienceNs}, all in that lane go again by the others.
      */
-    void watch(long taken, Parcels parcels, long patienceNs, long nowNs) {
-        while (!unconfirmed.isEmpty() && unconfirmed.element().sequence <= taken) {
+    void watch(long arrived, Parcels parcels, long patienceNs, long nowNs) {
+        while (!unconfirmed.isEmpty() && unconfirmed.element().sequence <= arrived) {
             unconfirmed.remove();
             movedNs = nowNs;
         }
         Sent due = unconfirmed.peek();
         if (due == null) {
             stalled.clear();
-        } else if (due.sequence == taken + 1
+        } else if (due.sequence == arrived + 1
                 && nowNs - movedNs > patienceNs
                 && nowNs - due.sentNs > 2 * patienceNs
                 && stalled.cardinality() < COUNT / 2) {
@@ -122,7 +124,7 @@ final class Lanes {
     void keepInUse(Parcels parcels) {
         for (Link link : links) {
             if (link != null && link.backlog() == 0) {
-                parcels.send(link, 0, EMPTY);
+                parcels.send(link, 0, EMPTY, EMPTY);
             }
         }
     }
@@ -149,6 +151,6 @@ final class Lanes {
     private void dispatch(Sent parcel, Parcels parcels, long nowNs) {
         parcel.lane = current;
         parcel.sentNs = nowNs;
-        parcels.send(Objects.requireNonNull(links[current]), parcel.sequence, parcel.packed);
+        parcels.send(Objects.requireNonNull(links[current]), parcel.sequence, parcel.head, parcel.rest);
     }
 }

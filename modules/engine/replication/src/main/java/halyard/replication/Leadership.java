@@ -120,6 +120,7 @@ final class Leadership {
     private boolean isBacking(Peer peer, long nowNs) {
         return peer.isSound()
                 && peer.follows(self.epoch)
+                && peer.wantsLead()
                 && nowNs - peer.answeredNs < timeouts.pollNs()
                 && peer.said.synced() >= self.startRecordEnd;
     }

@@ -23,6 +23,7 @@ final class Outbox {
     private final StatusSender[] statuses = new StatusSender[Site.COUNT];
     private final Shipper[] shippers = new Shipper[Site.COUNT];
     private long nextSparedSendNs;
+    private long usualStart;
 
     Outbox(
             Standing self,
@@ -31,7 +32,9 @@ final class Outbox {
             Intake intake,
             Ballot ballot,
             Campaign campaign,
-            Leadership leadership) {
+            Leadership leadership,
+            Parcels parcels,
+            BacklogMemory backlogs) {
         this.self = self;
         this.peers = peers;
         this.timeouts = timeouts;
@@ -40,13 +43,17 @@ final class Outbox {
         this.campaign = campaign;
         this.leadership = leadership;
         for (Peer peer : peers) {
-            statuses[peer.site.ordinal()] = new StatusSender(self, peer, timeouts);
-            shippers[peer.site.ordinal()] = new Shipper(self, peer, timeouts);
+            statuses[peer.site.ordinal()] = new StatusSender(self, peer, timeouts, backlogs);
+            shippers[peer.site.ordinal()] = new Shipper(self, peer, timeouts, parcels, backlogs);
         }
     }
 
-    void onLinkChanged(Peer peer) {
+    /** See {@link Replication#keepsOnlyForAcksBefore}. */
+    void setUsualStart(long offset) {
+        usualStart = offset;
+    }
 
+    void onLinkChanged(Peer peer) {
         statuses[peer.site.ordinal()].onLinkChanged();
         shippers[peer.site.ordinal()].stop();
     }
@@ -63,6 +70,7 @@ final class Outbox {
     long send(long nowNs, long matched, StateMarks marks) {
         long deadline = Long.MAX_VALUE;
         for (Peer peer : peers) {
+            shippers[peer.site.ordinal()].prepare(nowNs);
             Link link = peer.link;
             if (link == null || !link.isOpen() || !self.tenancies.maySpeakTo(peer.site)) {
                 continue;
@@ -85,7 +93,7 @@ final class Outbox {
                     .rewinds(intake.rewinds());
             ballot.describe(fields, peer);
             self.tenancies.describe(fields);
-            status.send(link, nowNs, intake.received(), matched, marks);
+            status.send(link, nowNs, offeredFrom(peer, nowNs), intake.received(), matched, marks);
             deadline = Math.min(deadline, Math.min(status.dueNs(), ship(peer, link, nowNs)));
             if (spared && link.backlog() > 0) {
                 nextSparedSendNs = nowNs + SPARED_SEND_INTERVAL_NS;
@@ -117,6 +125,11 @@ final class Outbox {
         return self.role == Role.PRIMARY
                 ? !leadership.goesOnWithout(peer, nowNs)
                 : self.silenceNs(nowNs) >= timeouts.pollNs();
+    }
+
+    private long offeredFrom(Peer peer, long nowNs) {
+        long start = self.journal.start();
+        return usualStart <= start || isAwaited(peer, nowNs) ? start : usualStart;
     }
 
     private long ship(Peer peer, Link link, long nowNs) {

@@ -8,52 +8,106 @@ import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.ParcelDecoder;
 import halyard.replication.sbe.ParcelEncoder;
 import halyard.runtime.Link;
+import halyard.runtime.Worker;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Packs frames for the {@link Lanes}, and unpacks them. */
+/** Packs frames for the {@link Lanes} and unpacks them, on a worker. Results come in the order of the calls. */
 final class Parcels {
-    /** Within 5% of the default level's size on a journal, at nearly three times its speed. */
-    private static final int LEVEL = -1;
+    /** Within 5% of the other level's size on a journal, and much faster. */
+    static final int QUICK = -1;
+
+    static final int THOROUGH = 1;
+
+    /** Enough that the worker never waits for the loop. */
+    private static final int JOBS = 4;
 
     private static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
     private static final int HEADER_LENGTH = BODY + ParcelEncoder.BLOCK_LENGTH + ParcelEncoder.zstdHeaderLength();
 
+    private static final class Job {
+        final byte[] plain;
+        byte[] packed = {};
+        int length;
+
+        Job(int maxContents) {
+            plain = new byte[maxContents];
+        }
+    }
+
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final ParcelEncoder parcel = new ParcelEncoder();
-    private final byte[] plain;
-    private final byte[] packed;
-    private final UnsafeBuffer contents;
-    private final UnsafeBuffer unpacked = new UnsafeBuffer();
+    private final ArrayDeque<Job> spare = new ArrayDeque<>();
+    private final Worker worker;
+    private final int maxContents;
+    /** The worker's own. */
+    private final byte[] scratch;
 
     /** Loads the native library too, which must not wait for a takeover. */
-    Parcels(int maxContents) {
-        plain = new byte[maxContents];
-        packed = new byte[(int) Zstd.compressBound(maxContents)];
-        contents = new UnsafeBuffer(plain);
+    Parcels(Worker worker, int maxContents) {
+        this.worker = worker;
+        this.maxContents = maxContents;
+        scratch = new byte[(int) Zstd.compressBound(maxContents)];
+        while (spare.size() < JOBS) {
+            spare.add(new Job(maxContents));
+        }
+    }
+
+    int maxContents() {
+        return maxContents;
     }
 
     int maxLength() {
-        return HEADER_LENGTH + packed.length;
+        return HEADER_LENGTH + (int) Zstd.compressBound(Shipper.HEADER_LENGTH) + scratch.length;
+    }
+
+    /** Whether it can take another job now. */
+    boolean isFree() {
+        return !spare.isEmpty();
     }
 
     /** Where to write what {@link #pack} takes. */
     MutableDirectBuffer contents() {
-        return contents;
+        return new UnsafeBuffer(spare.element().plain);
     }
 
-    byte[] pack(int contentsLength) {
-        long length = Zstd.compressByteArray(packed, 0, packed.length, plain, 0, contentsLength, LEVEL);
-        return Arrays.copyOf(packed, (int) length);
+    void pack(int from, int to, int level, Consumer<byte[]> then) {
+        Job job = spare.remove();
+        worker.run(
+                () -> job.packed = Arrays.copyOf(scratch, (int)
+                        Zstd.compressByteArray(scratch, 0, scratch.length, job.plain, from, to - from, level)),
+                () -> {
+                    spare.add(job);
+                    then.accept(job.packed);
+                });
     }
 
-    void send(Link on, long sequence, byte[] bytes) {
-        on.commit(parcel.wrapAndApplyHeader(on.claim(HEADER_LENGTH + bytes.length), 0, header)
-                .sequence(sequence)
-                .putZstd(bytes, 0, bytes.length)
-                .limit());
+    /** For a frame's few first bytes, which are known only when it is sent. Two zstd frames in a row unpack as one. */
+    static byte[] packHead(byte[] head) {
+        return Zstd.compress(head, QUICK);
+    }
+
+    /** The result is valid only in the call, and is empty if the bytes were damaged. */
+    void unpack(byte[] bytes, Consumer<DirectBuffer> then) {
+        Job job = spare.remove();
+        worker.run(() -> job.length = unpackInto(job.plain, bytes), () -> {
+            then.accept(new UnsafeBuffer(job.plain, 0, job.length));
+            spare.add(job);
+        });
+    }
+
+    void send(Link on, long sequence, byte[] head, byte[] rest) {
+        int length = HEADER_LENGTH + head.length + rest.length;
+        MutableDirectBuffer frame = on.claim(length);
+        parcel.wrapAndApplyHeader(frame, 0, header).sequence(sequence);
+        frame.putInt(HEADER_LENGTH - Integer.BYTES, length - HEADER_LENGTH);
+        frame.putBytes(HEADER_LENGTH, head);
+        frame.putBytes(HEADER_LENGTH + head.length, rest);
+        on.commit(length);
     }
 
     static long sequenceOf(DirectBuffer parcel) {
@@ -69,13 +123,11 @@ final class Parcels {
         return bytes;
     }
 
-    /** The result is valid until the next call. */
-    DirectBuffer unpack(byte[] bytes) {
+    private static int unpackInto(byte[] plain, byte[] bytes) {
         try {
-            unpacked.wrap(plain, 0, (int) Zstd.decompressByteArray(plain, 0, plain.length, bytes, 0, bytes.length));
-            return unpacked;
+            return (int) Zstd.decompressByteArray(plain, 0, plain.length, bytes, 0, bytes.length);
         } catch (ZstdException e) {
-            throw new MalformedDataException("a parcel was damaged on its way");
+            return 0;
         }
     }
 }

@@ -6,6 +6,7 @@ import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusDecoder;
+import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import halyard.venue.Geography;
 import org.agrona.DirectBuffer;
@@ -26,6 +27,7 @@ final class Peer {
     /** Those of the present link. */
     Lanes lanes = new Lanes();
 
+    long parcelsArrived;
     long parcelsTaken;
     long parcelNs = -Timeouts.FOREVER_NS;
     boolean heard;
@@ -73,6 +75,7 @@ final class Peer {
         heard = false;
         level = FeatureLevel.OLDEST_PEER;
         isOnFormerFolder = false;
+        parcelsArrived = 0;
         parcelsTaken = 0;
     }
 
@@ -141,6 +144,11 @@ final class Peer {
 
     boolean follows(int epoch) {
         return said.role() == Role.BACKUP && said.epoch() == epoch && said.promised() == epoch;
+    }
+
+    /** Whether it takes the journal from this replica as its primary, and not by a {@link Detour}. */
+    boolean wantsLead() {
+        return said.wanted() == Stream.LEAD;
     }
 
     boolean isTakingOver() {

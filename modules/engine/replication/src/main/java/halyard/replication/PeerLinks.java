@@ -1,5 +1,6 @@
 package halyard.replication;
 
+import halyard.journal.Journal;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
 import halyard.replication.sbe.MessageHeaderDecoder;
@@ -39,11 +40,12 @@ final class PeerLinks {
     private final Loop loop;
     private final Timeouts timeouts;
     private final Parcels parcels;
+    private final Journal journal;
     private final Listener listener;
     private final Line[] lines;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
-    PeerLinks(Venue venue, Standing self, int shard, Loop loop, Peer[] peers, Listener listener) {
+    PeerLinks(Venue venue, Standing self, int shard, Loop loop, Peer[] peers, Parcels parcels, Listener listener) {
         this.venue = venue;
         this.shard = shard;
         this.loop = loop;
@@ -52,7 +54,8 @@ final class PeerLinks {
         isFar = self.isFar;
         tenancies = self.tenancies;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
-        parcels = self.parcels;
+        this.parcels = parcels;
+        journal = self.journal;
         lines = new Line[] {new Line(peers[0]), new Line(peers[1])};
     }
 
@@ -105,13 +108,14 @@ final class PeerLinks {
         private final Dials dials = new Dials(
                 () -> connect(new Connection(LaneOrder.LINK, null)), timeouts.redialNs(), timeouts.deadLinkNs());
 
-        LaneOrder order = newOrder();
+        LaneOrder order;
         long activeNs = -Timeouts.FOREVER_NS;
         private long nonce;
         private long nextLaneUseNs;
 
         Line(Peer peer) {
             this.peer = peer;
+            order = newOrder();
         }
 
         LinkHandler accept(Link link, int lane, long linkNonce) {
@@ -124,7 +128,10 @@ final class PeerLinks {
         }
 
         void work(long nowNs) {
-            peer.lanes.watch(peer.said.parcelsTaken(), parcels, timeouts.takeoverNs(), nowNs);
+            order.work();
+            peer.parcelsArrived = order.parcelsArrived();
+            peer.parcelsTaken = order.parcelsTaken();
+            peer.lanes.watch(peer.said.parcelsArrived(), parcels, timeouts.takeoverNs(), nowNs);
             if (peer.link == null) {
                 if (site.compareTo(peer.site) < 0) {
                     dials.work(nowNs);
@@ -162,7 +169,27 @@ final class PeerLinks {
         }
 
         private LaneOrder newOrder() {
-            return new LaneOrder(parcels, frame -> listener.onFrame(peer, frame));
+            Lanes bundle = peer.lanes;
+            return new LaneOrder(
+                    parcels,
+                    () -> journal.appendLimit() - journal.end(),
+                    step -> runIfCurrent(bundle, step),
+                    frame -> listener.onFrame(peer, frame));
+        }
+
+        private void runIfCurrent(Lanes bundle, Runnable step) {
+            try {
+                if (bundle == peer.lanes) {
+                    step.run();
+                }
+            } catch (MalformedDataException e) {
+                drop(e);
+            }
+        }
+
+        private void drop(MalformedDataException why) {
+            loop.log("drops the link to " + peer.site + ": " + why.getMessage());
+            replace(null, 0);
         }
 
         private Link connect(Connection connection) {
@@ -222,14 +249,12 @@ final class PeerLinks {
                 try {
                     if (order.onFrame(lane, frame, nowNs) && bundle == peer.lanes) {
                         activeNs = nowNs;
-                        peer.parcelsTaken = order.parcelsTaken();
                         if (lane != LaneOrder.LINK) {
                             listener.onParcel(peer, nowNs);
                         }
                     }
                 } catch (MalformedDataException e) {
-                    loop.log("drops the link to " + peer.site + ": " + e.getMessage());
-                    replace(null, 0);
+                    drop(e);
                 }
             }
 

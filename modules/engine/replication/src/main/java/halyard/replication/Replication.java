@@ -54,7 +54,7 @@ public final class Replication {
     private boolean resting;
     private boolean hasTakenSides;
 
-    public Replication(Venue venue, Site site, int shard, Loop loop, Journal journal) {
+    public Replication(Venue venue, Site site, int shard, Loop loop, Journal journal, BacklogMemory backlogs) {
         this.loop = loop;
         this.journal = journal;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
@@ -78,7 +78,8 @@ public final class Replication {
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
 
         errands = new Errands(backing);
-        outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
+        var parcels = new Parcels(loop.promptWorker("parcels"), Shipper.maxParcelContents(self));
+        outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership, parcels, backlogs);
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);
         levels = new Levels(journal.state(), peers);
@@ -94,7 +95,8 @@ public final class Replication {
                 errands,
                 divergence::stop,
                 this::fenceFormerTenants);
-        links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, timeouts, readers));
+        links = new PeerLinks(
+                venue, self, shard, loop, peers, parcels, new Inbox(self, peers, loop, timeouts, readers));
         startNs = loop.nanoTime();
         lastTurnNs = startNs;
     }
@@ -268,6 +270,14 @@ public final class Replication {
             needed = peer.lastKnownFinal >= journal.start() ? Math.min(needed, peer.lastKnownFinal) : needed;
         }
         return needed;
+    }
+
+    /**
+     * Offers the journal before an offset only to a peer that acks wait for. Any other is whole sooner by a checkpoint,
+     * since it need not match what it missed.
+     */
+    public void keepsOnlyForAcksBefore(long offset) {
+        outbox.setUsualStart(offset);
     }
 
     /** The peer to copy a checkpoint from, when none still has the batches that this journal lacks. */

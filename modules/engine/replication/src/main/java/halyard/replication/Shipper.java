@@ -1,13 +1,13 @@
 package halyard.replication;
 
-import halyard.journal.Batch;
 import halyard.journal.Journal;
-import halyard.journal.JournalReader;
 import halyard.replication.sbe.EntriesEncoder;
 import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Streams the journal to one peer, as far ahead as its link and its memory allow. */
 final class Shipper {
@@ -17,46 +17,57 @@ final class Shipper {
     static final int HEADER_LENGTH =
             MessageHeaderEncoder.ENCODED_LENGTH + EntriesEncoder.BLOCK_LENGTH + EntriesEncoder.batchesHeaderLength();
 
-    private final Standing self;
     private final Journal journal;
-    private final JournalReader reader;
+    private final Bookmark cursor;
     private final Peer peer;
     private final Timeouts timeouts;
     private final Parcels parcels;
+    /** Null between near sites, which have no lanes. */
+    private final @Nullable Packer packer;
+
     private final long bulkBytes;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final EntriesEncoder entries = new EntriesEncoder();
     private Stream stream = Stream.NONE;
     private int epoch;
     private int rewinds;
-    private long cursor;
-    /** What lies before this goes by the lanes. */
+    /** What lies before this is final, and goes by the lanes. */
     private long bulkEnd;
-    /** Whether the cursor is only the peer's word, and may lie inside a batch. */
-    private boolean unproven;
 
     private long lastKnown;
     private long knownMovedNs;
     private long lanesMissedNs = Long.MAX_VALUE;
 
-    Shipper(Standing self, Peer peer, Timeouts timeouts) {
+    Shipper(Standing self, Peer peer, Timeouts timeouts, Parcels parcels, BacklogMemory backlogs) {
         this.timeouts = timeouts;
-        this.self = self;
-        journal = self.journal;
-        parcels = self.parcels;
-        boolean hasLanes = self.isFar || peer.isFar;
-        bulkBytes = hasLanes ? Math.max(self.farBehindBytes / 16, 6L * journal.maxBatch()) : Long.MAX_VALUE;
         this.peer = peer;
-        reader = journal.newReader();
+        journal = self.journal;
+        this.parcels = parcels;
+        packer = self.isFar || peer.isFar ? new Packer(self, parcels, backlogs.newShareForPacking()) : null;
+        bulkBytes = Math.max(self.farBehindBytes / 16, 6L * journal.maxBatch());
+        cursor = new Bookmark(self);
     }
 
     static int maxFrameLength(int maxBatch) {
         return HEADER_LENGTH + BATCHES_A_FRAME * maxBatch;
     }
 
+    /** Large parcels let the disk read the next stretch while the last is being packed. */
+    static int maxParcelContents(Standing self) {
+        return Math.max(maxFrameLength(self.journal.maxBatch()), (int) Long.highestOneBit(self.farBehindBytes) / 16);
+    }
+
     void stop() {
         stream = Stream.NONE;
+        bulkEnd = 0;
         lanesMissedNs = Long.MAX_VALUE;
+    }
+
+    /** Call it in each turn, with or without a link. */
+    void prepare(long nowNs) {
+        if (packer != null && cursor.offset() >= bulkEnd) {
+            packer.prepare(peer.lastKnownFinal, !peer.heardWithin(nowNs, timeouts.takeoverNs()));
+        }
     }
 
     /**
@@ -65,12 +76,12 @@ final class Shipper {
      */
     boolean ship(Link link, Stream kind, int forEpoch, long limit, boolean awaited, long nowNs) {
         aim(link, kind, forEpoch, nowNs);
-        if (!awaited || limit - cursor > bulkBytes) {
-            bulkEnd = awaited ? limit : 0;
+        long finalEnd = Math.min(limit, journal.knownFinal());
+        if (!awaited || finalEnd < bulkEnd || finalEnd - cursor.offset() > bulkBytes) {
+            bulkEnd = awaited && packer != null ? finalEnd : 0;
         }
         for (int i = 0; i < FRAMES_A_TURN; i++) {
-            boolean bulk = cursor < bulkEnd && mayAwaitLanes(nowNs);
-            if (link.backlog() > MAX_BACKLOG || !(bulk ? sendByLane(link, limit, nowNs) : sendByLink(link, limit))) {
+            if (link.backlog() > MAX_BACKLOG || !sendNext(link, limit, nowNs)) {
                 return false;
             }
         }
@@ -79,7 +90,8 @@ final class Shipper {
 
     /** Whether the peer has yet to be sent something that it has room for. */
     boolean isBehind(long limit) {
-        return stream != Stream.NONE && cursor >= journal.start() && cursor < Math.min(limit, peer.said.appendLimit());
+        long room = cursor.offset() < bulkEnd ? peer.said.parcelLimit() : peer.said.appendLimit();
+        return stream != Stream.NONE && cursor.offset() >= journal.start() && cursor.offset() < Math.min(limit, room);
     }
 
     private void aim(Link link, Stream kind, int forEpoch, long nowNs) {
@@ -90,16 +102,17 @@ final class Shipper {
         // Its first request only confirms a stream that is already on its way.
         boolean rewound = asked && rewinds != 0 && rewinds != peer.said.rewinds();
         boolean onItsWay = peer.said.parcelsTaken() < peer.lanes.parcelsSent();
-        if (!same || rewound || known != lastKnown || known >= cursor || onItsWay) {
+        if (!same || rewound || known != lastKnown || known >= cursor.offset() || onItsWay) {
             lastKnown = known;
             knownMovedNs = nowNs;
         } else if (nowNs - knownMovedNs > timeouts.patienceNs() && peer.heardWithin(nowNs, timeouts.takeoverNs())) {
             rewound = true; // It dropped what came before it was listening, and nothing since has shown it the gap.
             knownMovedNs = nowNs;
         }
-        if (!same || rewound || known > cursor) {
-            cursor = known;
-            unproven = true;
+        // A new primary's journal begins with the final batches that it has been sending, and the peer takes them so.
+        boolean goesOn = same || (stream == Stream.FINAL && kind == Stream.LEAD && peer.said.wanted() == Stream.FINAL);
+        if (!goesOn || (same && rewound) || known > cursor.offset()) {
+            cursor.moveTo(known);
         }
         if (!same) {
             peer.lanes.use(false, link, parcels); // So that no parcel passes the status that has just gone.
@@ -115,62 +128,45 @@ final class Shipper {
         return nowNs - timeouts.patienceNs() < lanesMissedNs;
     }
 
-    private boolean sendByLane(Link link, long limit, long nowNs) {
-        int batch = peer.lanes.findFree() ? nextBatch(limit) : -1;
-        if (batch < 0) {
+    private boolean sendNext(Link link, long limit, long nowNs) {
+        if (packer == null || cursor.offset() >= bulkEnd || !mayAwaitLanes(nowNs)) {
+            return sendByLink(link, Math.min(limit, peer.said.appendLimit()));
+        }
+        packer.supply(peer.lastKnownFinal, cursor.offset(), bulkEnd);
+        Packer.Packed packed = packer.holding(cursor.offset());
+        if (packed != null && packed.end() > limit) {
+            return sendByLink(link, Math.min(limit, peer.said.appendLimit()));
+        }
+        if (packed == null || packed.end() > peer.said.parcelLimit() || !peer.lanes.findFree()) {
             return false;
         }
+        byte[] head = new byte[HEADER_LENGTH];
+        writeHeader(new UnsafeBuffer(head), packed.start(), packed.end()); // The peer skips what it has of them.
         peer.lanes.use(true, link, parcels);
-        peer.lanes.send(parcels, fill(parcels.contents(), batch, limit), nowNs);
+        peer.lanes.send(parcels, Parcels.packHead(head), packed.zstd(), nowNs);
+        cursor.moveTo(packed.end());
         return true;
     }
 
     private boolean sendByLink(Link link, long limit) {
-        int batch = nextBatch(limit);
-        if (batch < 0) {
+        if (!cursor.hasNext(limit)) {
             return false;
         }
         peer.lanes.use(false, link, parcels);
-        int room = (int) Math.min(maxFrameLength(journal.maxBatch()), HEADER_LENGTH + limit - cursor);
-        link.commit(fill(link.claim(room), batch, limit));
+        long from = cursor.offset();
+        MutableDirectBuffer frame =
+                link.claim((int) Math.min(maxFrameLength(journal.maxBatch()), HEADER_LENGTH + limit - from));
+        int length = cursor.copyInto(frame, HEADER_LENGTH, limit);
+        writeHeader(frame, from, cursor.offset());
+        link.commit(length);
         return true;
     }
 
-    /** Writes an Entries that starts with the batch at the cursor, and returns its length. */
-    private int fill(MutableDirectBuffer frame, int firstBatch, long limit) {
-        int batch = firstBatch;
+    private void writeHeader(MutableDirectBuffer frame, long from, long to) {
         entries.wrapAndApplyHeader(frame, 0, header).stream(stream)
                 .epoch(epoch)
                 .rewinds(rewinds)
-                .journalOffset(cursor);
-        int length = HEADER_LENGTH;
-        do {
-            int batchLength = Batch.length(reader.buffer(), batch);
-            frame.putBytes(length, reader.buffer(), batch, batchLength);
-            length += batchLength;
-            cursor += batchLength;
-            batch = nextBatch(limit);
-        } while (batch >= 0 && length + Batch.length(reader.buffer(), batch) <= frame.capacity());
-        frame.putInt(HEADER_LENGTH - Integer.BYTES, length - HEADER_LENGTH);
-        return length;
-    }
-
-    private int nextBatch(long limit) {
-        if (cursor >= limit || cursor < journal.start()) {
-            return -1;
-        }
-        int batch = reader.find(cursor);
-        // A matcher that has yet to pass the damage must meet it, or it would wait for ever.
-        if (batch == JournalReader.UNREADABLE && cursor < self.matched) {
-            journal.forgetBefore(cursor + 1); // The peer then asks for a checkpoint instead.
-        }
-        if (batch < 0
-                || (unproven
-                        && !journal.isIntact(
-                                reader.buffer(), batch, reader.buffer().capacity(), cursor))) {
-            return -1;
-        }
-        unproven = false;
-        return cursor + Batch.length(reader.buffer(), batch) <= peer.said.appendLimit() ? batch : -1;
+                .journalOffset(from);
+        frame.putInt(HEADER_LENGTH - Integer.BYTES, (int) (to - from));
     }
 }

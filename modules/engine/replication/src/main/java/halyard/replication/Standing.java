@@ -23,7 +23,6 @@ final class Standing {
     /** A quarter of the journal's memory. Matching more than this takes longer than letting West lead. */
     final long farBehindBytes;
 
-    final Parcels parcels;
     final Capacities capacities;
     final DiskPace disk;
     final AgreedClock clock;
@@ -97,9 +96,6 @@ final class Standing {
         capacities = new Capacities(site, journal.state());
         disk = new DiskPace(journal, timeouts);
         farBehindBytes = (journal.memory() - Disk.BLOCK_SIZE) / 4;
-        // Large parcels let the disk read the next stretch while the last is being packed.
-        parcels = new Parcels(
-                Math.max(Shipper.maxFrameLength(journal.maxBatch()), (int) Long.highestOneBit(farBehindBytes) / 16));
     }
 
     int promised() {

@@ -17,6 +17,7 @@ final class StatusSender {
     private final Standing self;
     private final Peer peer;
     private final Timeouts timeouts;
+    private final long parcelRoom;
     private final UnsafeBuffer next = new UnsafeBuffer(new byte[LENGTH]);
     private final UnsafeBuffer last = new UnsafeBuffer(new byte[LENGTH]);
     private final UnsafeBuffer whole = new UnsafeBuffer(new byte[LENGTH]);
@@ -27,7 +28,8 @@ final class StatusSender {
     private boolean hasSpoken;
     private long finalToAnnounce;
 
-    StatusSender(Standing self, Peer peer, Timeouts timeouts) {
+    StatusSender(Standing self, Peer peer, Timeouts timeouts, BacklogMemory backlogs) {
+        parcelRoom = backlogs.roomBeyond(self.journal.memory());
         this.self = self;
         this.peer = peer;
         this.timeouts = timeouts;
@@ -78,7 +80,7 @@ final class StatusSender {
                 .waived((short) self.waived);
     }
 
-    void send(Link link, long nowNs, long received, long matched, StateMarks marks) {
+    void send(Link link, long nowNs, long offeredFrom, long received, long matched, StateMarks marks) {
         if (nowNs < dueNs && Arrays.equals(next.byteArray(), last.byteArray())) {
             return;
         }
@@ -89,7 +91,7 @@ final class StatusSender {
         last.putBytes(0, next, 0, LENGTH);
         whole.putBytes(0, next, 0, LENGTH);
         rest.silenceNs(self.silenceNs(nowNs))
-                .journalStart(self.journal.start())
+                .journalStart(offeredFrom)
                 .journalEnd(self.journal.end())
                 .knownFinal(self.journal.knownFinal())
                 .received(received)
@@ -98,6 +100,8 @@ final class StatusSender {
                 .diskWaitNs(self.disk.waitNs())
                 .gateways(self.gateways)
                 .parcelsTaken(peer.parcelsTaken)
+                .parcelsArrived(peer.parcelsArrived)
+                .parcelLimit(self.journal.appendLimit() + parcelRoom)
                 .markPosition(marks.position())
                 .markDigest(marks.digest())
                 .restDigest(marks.restDigest());

@@ -8,6 +8,7 @@ import halyard.replication.sbe.EntriesEncoder;
 import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.StatusEncoder;
 import halyard.runtime.Link;
+import halyard.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,14 +27,24 @@ final class LaneOrderTest {
     private static final int FRAME_LENGTH = 256;
     private static final int STATUS = -1;
 
-    private final Parcels parcels = new Parcels(FRAME_LENGTH);
+    private static final Worker AT_ONCE = (task, then) -> {
+        task.run();
+        then.run();
+    };
+
+    private final Parcels parcels = new Parcels(AT_ONCE, FRAME_LENGTH);
+    private final ArrayDeque<Runnable> unpacking = new ArrayDeque<>();
+    private long room = Long.MAX_VALUE;
     private final List<Wire> wires =
             Stream.generate(Wire::new).limit(Lanes.COUNT + 1).toList();
     private final Wire link = wires.get(LaneOrder.LINK);
     private final Lanes lanes = new Lanes();
     private final List<Integer> read = new ArrayList<>();
-    private final LaneOrder order =
-            new LaneOrder(new Parcels(FRAME_LENGTH), frame -> read.add(frame.getInt(FRAME_LENGTH - Integer.BYTES)));
+    private final LaneOrder order = new LaneOrder(
+            new Parcels((task, then) -> unpacking.add(() -> AT_ONCE.run(task, then)), FRAME_LENGTH),
+            () -> room,
+            Runnable::run,
+            frame -> read.add(frame.getInt(FRAME_LENGTH - Integer.BYTES)));
 
     @BeforeEach
     void addLanes() {
@@ -51,8 +62,11 @@ final class LaneOrderTest {
             int lane = random.nextInt(wires.size());
             if (!wires.get(lane).frames.isEmpty()) {
                 order.onFrame(lane, wires.get(lane).frames.remove(), 0);
+            } else if (!unpacking.isEmpty()) {
+                unpacking.remove().run();
             }
         }
+        finishUnpacking();
 
         assertThat(read).isEqualTo(IntStream.range(0, 1000).boxed().toList());
         assertThat(order.parcelsTaken()).isEqualTo(lanes.parcelsSent());
@@ -103,13 +117,32 @@ final class LaneOrderTest {
     }
 
     @Test
+    void parcelsWaitForRoomInTheJournalAndNoLaneIsBlamed() {
+        room = 0;
+        send(0, true);
+        send(1, false);
+        deliver(LaneOrder.LINK);
+        deliverLanes();
+        assertThat(read).isEmpty();
+        assertThat(order.parcelsArrived()).isEqualTo(lanes.parcelsSent());
+        assertThat(order.stalledNs(5)).isZero();
+
+        room = FRAME_LENGTH;
+        finishUnpacking();
+
+        assertThat(read).containsExactly(0, 1);
+    }
+
+    @Test
     void aDamagedParcelIsMalformed() {
         send(0, true);
         deliver(LaneOrder.LINK);
         UnsafeBuffer parcel = wires.get(1).frames.remove();
         DirectBuffer cutShort = new UnsafeBuffer(parcel, 0, parcel.capacity() - 1);
 
-        assertThatThrownBy(() -> order.onFrame(1, cutShort, 0)).isInstanceOf(MalformedDataException.class);
+        order.onFrame(1, cutShort, 0);
+
+        assertThatThrownBy(this::finishUnpacking).isInstanceOf(MalformedDataException.class);
         assertThat(read).isEmpty();
     }
 
@@ -120,7 +153,7 @@ final class LaneOrderTest {
         frame.putInt(FRAME_LENGTH - Integer.BYTES, number);
         if (byLane) {
             assertThat(lanes.findFree()).isTrue();
-            lanes.send(parcels, FRAME_LENGTH, 0);
+            parcels.pack(0, FRAME_LENGTH, Parcels.QUICK, packed -> lanes.send(parcels, new byte[0], packed, 0));
         } else {
             link.commit(FRAME_LENGTH);
         }
@@ -141,21 +174,27 @@ final class LaneOrderTest {
         while (!wires.get(lane).frames.isEmpty()) {
             order.onFrame(lane, wires.get(lane).frames.remove(), 0);
         }
+        finishUnpacking();
+    }
+
+    private void finishUnpacking() {
+        for (order.work(); !unpacking.isEmpty(); order.work()) {
+            unpacking.remove().run();
+        }
     }
 
     @Test
     void lanesThatCarryNothingCountAsStalled() {
         var lanes = new Lanes();
-        var packer = new Parcels(64);
         assertThat(lanes.isAnyOpen()).isFalse();
         lanes.add(1, new Wire());
         assertThat(lanes.findFree()).isTrue();
 
-        lanes.send(packer, 10, 1000);
-        lanes.watch(0, packer, 100, 5000);
+        lanes.send(parcels, new byte[0], new byte[10], 1000);
+        lanes.watch(0, parcels, 100, 5000);
         assertThat(lanes.stalledNs(5000)).isEqualTo(4000);
 
-        lanes.watch(1, packer, 100, 6000);
+        lanes.watch(1, parcels, 100, 6000);
         assertThat(lanes.stalledNs(6000)).isZero();
     }
 

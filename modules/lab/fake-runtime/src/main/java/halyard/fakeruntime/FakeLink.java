@@ -176,6 +176,10 @@ final class FakeLink extends Inlet implements Link {
         return loop.name() + "'s link at " + address;
     }
 
+    FakeLoop loop() {
+        return loop;
+    }
+
     int zone() {
         return loop.zone();
     }

@@ -23,6 +23,8 @@ public final class FakeNetwork {
 
     private static final int FAR_ZONE = 2;
 
+    private record Exit(FakeLoop sender, int toZone) {}
+
     final Timeline timeline;
     final SplittableRandom dice;
     final ScratchPool scratch = new ScratchPool();
@@ -32,7 +34,7 @@ public final class FakeNetwork {
     private final long[] delaysNs = new long[ZONES * ZONES];
     private final long[] jittersNs = new long[ZONES * ZONES];
     private final boolean[] blocked = new boolean[ZONES * ZONES];
-    private final long[] bytesASecond = new long[ZONES * ZONES];
+    private final Map<Exit, Long> bytesASecond = new HashMap<>();
     private final List<Pipe> held = new ArrayList<>();
     // A dead listener stays, because its address still has a zone.
     private final Map<Address, Listener> listeners = new HashMap<>();
@@ -62,9 +64,9 @@ public final class FakeNetwork {
         windowBytes = bytes;
     }
 
-    /** Limits each link's frames that go one way, until the next {@link #heal}. */
-    public void narrow(int fromZone, int toZone, long eachBytesASecond) {
-        bytesASecond[path(fromZone, toZone)] = eachBytesASecond;
+    /** Limits what each of a loop's links sends to a zone, until the next {@link #heal}. */
+    public void narrow(FakeLoop sender, int toZone, long eachBytesASecond) {
+        bytesASecond.put(new Exit(sender, toZone), eachBytesASecond);
     }
 
     /** Silently holds all that goes one way, connects and closes included, until it is unblocked. */
@@ -95,7 +97,7 @@ public final class FakeNetwork {
     /** Unblocks and widens everything. What was held arrives late. */
     public void heal() {
         Arrays.fill(blocked, false);
-        Arrays.fill(bytesASecond, 0);
+        bytesASecond.clear();
         release();
     }
 
@@ -132,9 +134,9 @@ public final class FakeNetwork {
     }
 
     /** How long so many bytes keep a link's next ones waiting. */
-    long sendingNs(int fromZone, int toZone, int bytes) {
-        long rate = bytesASecond[path(fromZone, toZone)];
-        return rate == 0 ? 0 : bytes * 1_000_000_000L / rate;
+    long sendingNs(FakeLoop sender, int toZone, int bytes) {
+        Long rate = bytesASecond.isEmpty() ? null : bytesASecond.get(new Exit(sender, toZone));
+        return rate == null ? 0 : bytes * 1_000_000_000L / rate;
     }
 
     void hold(Pipe pipe) {

@@ -101,7 +101,7 @@ final class Pipe {
     }
 
     private long sendingNs(Packet packet) {
-        return network.sendingNs(sender.zone(), sender.peerZone(), Packet.wireLength(packet.frame()));
+        return network.sendingNs(sender.loop(), sender.peerZone(), Packet.wireLength(packet.frame()));
     }
 
     private boolean isBlocked() {

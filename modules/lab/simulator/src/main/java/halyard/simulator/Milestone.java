@@ -17,6 +17,7 @@ public enum Milestone {
     WITNESSED_RESTART("restarts by a witness", "goes on by its witness"),
     WITNESSED_LOSS("bad disks that a witness exposed", "is not the one that it last wrote"),
     JOURNAL_DAMAGE("damaged journals found", "the journal is damaged"),
+    DETOUR("detours around a slow link", "takes the journal by way of"),
     CHECKPOINT_COPY("checkpoints copied from a peer", "jumps to position"),
     JUMPED_FIRST("replicas that left their older events for later", "older events for later"),
     BACKFILLED("older events fetched in full", "has all of its older events"),

@@ -53,7 +53,8 @@ final class RandomFaults {
         ARCHIVE_LOST,
         CRASH_MID_MOVE,
         REPLACE_SITE,
-        STALE_FILE
+        STALE_FILE,
+        SLOW_LINK
     }
 
     /** What replicas log at the steps where a fault does the most harm. */
@@ -99,6 +100,9 @@ final class RandomFaults {
         if (Math.floorMod(world.seed(), 19) / 5 == 2) {
             deck.addAll(Collections.nCopies(random.nextInt(2, 10), Fault.REPLACE_SITE));
             deck.addAll(Collections.nCopies(random.nextInt(2, 10), Fault.STALE_FILE));
+        }
+        if (Math.floorMod(world.seed(), 23) / 6 == 1) {
+            deck.addAll(Collections.nCopies(random.nextInt(2, 10), Fault.SLOW_LINK));
         }
         if (random.nextInt(3) > 0) {
             STEPS.stream().filter(step -> random.nextBoolean()).forEach(aimedSteps::add);
@@ -232,6 +236,7 @@ final class RandomFaults {
                 network.heal();
                 network.isolate(zone);
             }
+            case SLOW_LINK -> network.narrow(loop, other, 1L << random.nextInt(12, 17));
             case HEAL -> network.heal();
             case RESET_LINK -> network.resetLinksOf(random.nextBoolean() ? loop : gateway.loop());
             case EMPTY_DISK -> tamper(replica, disks::wipe);

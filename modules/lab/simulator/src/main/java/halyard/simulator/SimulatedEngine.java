@@ -1,10 +1,10 @@
 package halyard.simulator;
 
+import halyard.engine.Commons;
 import halyard.engine.Crew;
 import halyard.engine.EngineProcess;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
-import halyard.journal.CommitLog;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.venue.EngineNode;
@@ -12,7 +12,6 @@ import halyard.venue.Venue;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One engine's machine: a disk that lasts, and a process that comes and goes. Its shards are one {@link Crew}. */
@@ -97,9 +96,8 @@ final class SimulatedEngine {
                 disk,
                 shard -> replicas.get(node.shards().indexOf(shard)).ownFolder(),
                 venue.settings);
-        var log = new CommitLog(disk, venue.settings.journal(), replicas.size());
-        var ordersOnDisk = new AtomicLong();
-        replicas.forEach(replica -> replica.open(crew, log, ordersOnDisk));
+        var commons = Commons.open(disk, venue.settings, replicas.size());
+        replicas.forEach(replica -> replica.open(crew, commons));
         List<Runnable> looks = replicas.stream().map(SimulatedReplica::watch).toList();
         Duty duty = crew.start(replicas.stream().map(SimulatedReplica::replica).toList());
         return nowNs -> {

@@ -1,18 +1,17 @@
 package halyard.simulator;
 
+import halyard.engine.Commons;
 import halyard.engine.Crew;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.LogLine;
 import halyard.history.Archive;
-import halyard.journal.CommitLog;
 import halyard.orders.Site;
 import halyard.runtime.Disk;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -163,10 +162,9 @@ final class SimulatedReplica {
         mayDiverge = false;
     }
 
-    void open(Crew crew, CommitLog log, AtomicLong ordersOnDisk) {
-
-        running = new ShardReplica(
-                engine.file(), site, shard, crew.loopOf(shard), ownFolder(), log, ordersOnDisk, venue.settings);
+    void open(Crew crew, Commons commons) {
+        running =
+                new ShardReplica(engine.file(), site, shard, crew.loopOf(shard), ownFolder(), commons, venue.settings);
     }
 
     /** What to do after each turn of the present process. */

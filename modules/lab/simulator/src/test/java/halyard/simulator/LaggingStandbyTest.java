@@ -5,7 +5,6 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -42,8 +41,7 @@ final class LaggingStandbyTest extends Scenario {
     }
 
     @Test
-    @KnownBug("known-27-standby-far-behind")
-    void acksResumeWithinTwoSecondsWhenSouthLacksMoreThanWestKeepsOfItsJournal() {
+    void acksResumeWithinTwoSecondsWhenSouthLacksManyTimesWhatANearSiteKeepsOfItsJournal() {
         loseNorthAfterALongCut();
         long fromNs = world.nowNs();
         Action order = send(west, 1).get(0);

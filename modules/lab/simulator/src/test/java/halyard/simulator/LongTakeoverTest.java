@@ -27,6 +27,10 @@ final class LongTakeoverTest extends PlainScenario {
             earlier.buy("earlier-" + i);
             run(3);
         }
+        // With no disk to spare, West lets the journal go, and South must copy a checkpoint.
+        venue.replica(Site.WEST, 0).disk.setFreeBytes(venue.settings.reservedDiskBytes() * 2);
+        run(1000);
+        venue.replica(Site.WEST, 0).disk.setFreeBytes(Long.MAX_VALUE / 2);
 
         venue.losePower(Site.NORTH);
         network.unblock(Site.SOUTH.ordinal(), WEST);

@@ -10,8 +10,8 @@ import java.util.List;
 
 /** The link between North and South becomes too slow for the journals, though it is not dead. Then North dies. */
 final class SlowLink implements Scenario.Script {
-    /** For each action of the load. The journals need about nine times as much. */
-    private static final long BYTES_LEFT = 2;
+    /** For each action of the load. The journals that cross each way need over twice as much. */
+    private static final long BYTES_LEFT = 8;
 
     private static final long LOOK_NS = Trial.SECOND_NS / 5;
     private static final int SECONDS_WITHOUT_NORTH = 3;

@@ -2,12 +2,12 @@ package halyard.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.engine.Commons;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
-import halyard.journal.CommitLog;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
@@ -40,7 +40,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -75,17 +74,10 @@ final class TradingShard implements LinkHandler {
         for (Site site : Site.values()) {
             loops.add(world.newLoop(site.toString(), site.ordinal()));
             loops.get(site.ordinal()).start(loop -> {
-                var log = new CommitLog(FileDisk.scratch(root.resolve(site.toString())), settings.journal(), 1);
+                var commons = Commons.open(FileDisk.scratch(root.resolve(site.toString())), settings, 1);
                 var crew = new Crew(VENUE, site, loop);
                 replicas.add(new ShardReplica(
-                        VENUE,
-                        site,
-                        0,
-                        crew.loopOf(0),
-                        FileDisk.scratch(folder(site)),
-                        log,
-                        new AtomicLong(),
-                        settings));
+                        VENUE, site, 0, crew.loopOf(0), FileDisk.scratch(folder(site)), commons, settings));
                 return crew.start(List.of(replicas.get(site.ordinal())));
             });
         }

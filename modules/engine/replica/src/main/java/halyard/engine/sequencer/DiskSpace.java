@@ -27,6 +27,7 @@ public final class DiskSpace {
     private final Runnable measure;
     private final Runnable onMeasured = this::onMeasured;
     private long freeBytes;
+    private long spareBytes;
     private long ownOrders;
     private boolean low;
     private boolean full;
@@ -60,6 +61,11 @@ public final class DiskSpace {
         return full;
     }
 
+    /** What one replica may use for what it can do without. That shrinks as the disk fills, so it never makes it low. */
+    public long spareBytes() {
+        return spareBytes;
+    }
+
     public void work(long nowNs) {
         if (nowNs >= dueNs) {
             dueNs = Long.MAX_VALUE;
@@ -73,6 +79,7 @@ public final class DiskSpace {
         long forClosingOrders =
                 ordersOnDisk.addAndGet(orders - ownOrders) * (BYTES_FOR_A_CANCEL + BYTES_IN_A_CHECKPOINT);
         ownOrders = orders;
+        spareBytes = Math.max(0, freeBytes - 2 * reserved - forClosingOrders) / 4;
         if (low != isUnder(reserved + forClosingOrders, low)) {
             low = !low;
             replication.setDiskLow(low);

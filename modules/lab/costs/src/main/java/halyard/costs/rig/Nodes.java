@@ -4,11 +4,11 @@ import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
 import halyard.costs.Part;
 import halyard.costs.Rig;
+import halyard.engine.Commons;
 import halyard.engine.Crew;
 import halyard.engine.EngineProcess;
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
-import halyard.journal.CommitLog;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Disk;
@@ -23,7 +23,6 @@ import halyard.venue.VenueWatch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,14 +57,13 @@ final class Nodes {
         var settings = ReplicaSettings.of(venue.tuning());
         IntFunction<Disk> folders = shard -> disk.folder("shard-" + shard);
         EngineProcess.prepareJournals(venue, node, disk, folders, settings);
-        var log = new CommitLog(disk, settings.journal(), venue.shardCount());
-        var orders = new AtomicLong();
+        var commons = Commons.open(disk, settings, venue.shardCount());
         for (List<Integer> shards : venue.crewsOf(node)) {
             new MemoryLoop(world, "sequencer", name -> partOf(site, name)).start(loop -> {
                 var crew = new Crew(venue, site, loop);
                 return crew.start(shards.stream()
                         .map(shard -> new ShardReplica(
-                                venue, site, shard, crew.loopOf(shard), folders.apply(shard), log, orders, settings))
+                                venue, site, shard, crew.loopOf(shard), folders.apply(shard), commons, settings))
                         .toList());
             });
         }

@@ -1,0 +1,131 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The link from North to South is too slow for the journal, but not dead. */
+final class SlowLinkTest extends Scenario {
+    private static final String DETOUR = "by way of";
+    /** South hears its primary all along at this rate. */
+    private static final int BYTES_A_SECOND = 30_000;
+    /** A third of a second of this trading. */
+    private static final long LEVEL = 10_000;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, BYTES_A_SECOND, 100_000})
+    void southKeepsUpSoThatNorthsLossIsAnOrdinaryTakeover(int bytesASecond) {
+        narrow(north, south, bytesASecond);
+        assertThat(longestPauseWhileTrading(north, 5 * SECOND)).isLessThan(200 * MS);
+        assertThat(lackedBy(south)).isLessThan(LEVEL);
+        assertThat(north.isIn(Phase.PRIMARY)).isTrue();
+
+        world.after(50 * MS, () -> {
+            venue.losePower(Site.NORTH);
+            isolate(north);
+        });
+
+        assertThat(longestPauseWhileTrading(west, 2 * SECOND)).isLessThan(500 * MS);
+    }
+
+    @Test
+    void westIsFedThroughSouthInTheSameWay() {
+        narrow(north, west, 8_000);
+
+        longestPauseWhileTrading(north, 5 * SECOND);
+
+        assertThat(lackedBy(west)).isLessThan(LEVEL);
+    }
+
+    @Test
+    void acksAreQuickAgainOnceTheLinkIs() {
+        takeTheDetour();
+        network.heal();
+        longestPauseWhileTrading(north, SECOND);
+        long sentNs = world.nowNs();
+
+        assertThat(trade(north, 1).timeNs() - sentNs).isLessThan(10 * MS);
+        assertThat(timesLogged(DETOUR)).isOne();
+    }
+
+    @Test
+    void southCountsAgainIfWestIsLost() {
+        takeTheDetour();
+        venue.losePower(Site.WEST);
+        isolate(west);
+        narrow(north, south, 1_000_000);
+
+        trade(north, 3);
+    }
+
+    @Test
+    void aSlowDiskIsNoReasonForIt() {
+        slowSyncs(south, SECOND);
+
+        long mostLacked = 0;
+        for (int look = 0; look < 30; look++) {
+            longestPauseWhileTrading(north, 100 * MS);
+            mostLacked = Math.max(mostLacked, lackedBy(south));
+        }
+
+        assertThat(mostLacked).isGreaterThan(LEVEL);
+        assertThat(timesLogged(DETOUR)).isZero();
+    }
+
+    @Test
+    void norIsCatchingUp() {
+        isolate(south);
+        longestPauseWhileTrading(north, 400 * MS);
+        network.heal();
+
+        longestPauseWhileTrading(north, 2 * SECOND);
+
+        assertThat(timesLogged(DETOUR)).isZero();
+    }
+
+    @Test
+    void theShardIsNotHandedOverTheSlowLink() {
+        takeTheDetour();
+        longestPauseWhileTrading(north, SECOND);
+
+        assertThat(Operator.handOver(venue, venue.venue, north, Site.SOUTH)).contains("behind");
+        assertThat(Operator.handOver(venue, venue.venue, north, Site.WEST)).isEmpty();
+        trade(west, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"own", "old", "empty"})
+    void southRestartsOnADiskAndKeepsUpAgain(String which) {
+        FakeDisk old = south.disk.copy();
+        takeTheDetour();
+        switch (which) {
+            case "own" -> restartProcess(south);
+            case "old" -> restartWith(south, disk -> disk.restore(old));
+            default -> restartWith(south, FakeDisk::wipe);
+        }
+
+        assertThat(longestPauseWhileTrading(north, 8 * SECOND)).isLessThan(200 * MS);
+        assertThat(lackedBy(south)).isLessThan(LEVEL);
+    }
+
+    private void takeTheDetour() {
+        narrow(north, south, BYTES_A_SECOND);
+        longestPauseWhileTrading(north, SECOND);
+        assertThat(timesLogged(DETOUR)).isOne();
+    }
+
+    private void narrow(SimulatedReplica from, SimulatedReplica to, int bytesASecond) {
+        network.narrow(from.loop(), to.site.ordinal(), bytesASecond);
+    }
+
+    private long lackedBy(SimulatedReplica backup) {
+        return journal(north).knownFinal() - journal(backup).end();
+    }
+}
