@@ -1,6 +1,7 @@
 package halyard.history;
 
 import halyard.events.EventBlock;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes runs from the log's files, for new blocks and for rebuilds alike. Its jobs run one at a time. */
@@ -9,26 +10,38 @@ final class BatchIndexer {
 
     private final Runs runs;
     private final @Nullable IdFilter filter;
-    private final @Nullable IdRanges ranges;
     private final LogReader reader;
 
     private final Batch batch;
 
     private @Nullable IoBuffer output;
 
-    BatchIndexer(Storage storage, Segments segments, Runs runs, @Nullable IdFilter filter, @Nullable IdRanges ranges) {
+    BatchIndexer(Storage storage, Segments segments, Runs runs, @Nullable IdFilter filter) {
         this.storage = storage;
 
         this.runs = runs;
         this.filter = filter;
-        this.ranges = ranges;
         reader = LogReader.withArchive(storage, segments, storage.settings.chunkBytes());
 
         batch = new Batch(storage.settings.batchEntries() + EntryScanner.MAX_ENTRIES);
     }
 
-    /** Indexes a batch from the start of a hole. */
-    Job fill(Runs.Hole hole) {
+    /** Indexes a batch from the start of a hole. Its IDs go to the ranges too, if those are given. */
+    Job fill(Runs.Hole hole, @Nullable IdRanges ranges) {
+        return fill(hole, ranges, ranges == null ? null : ranges::add, end -> {});
+    }
+
+    /** The same, while the ranges lag. */
+    Job fillAheadOfRanges(Runs.Hole hole, LatestStems stems) {
+        StemMarks marks = stems.toRaiseFrom(hole.start());
+        return marks == null ? fill(hole, null) : fill(hole, null, (account, id) -> marks.raise(id), stems::onRaisedTo);
+    }
+
+    private Job fill(
+            Runs.Hole hole,
+            @Nullable IdRanges ranges,
+            EntryScanner.@Nullable IdListener listener,
+            LongConsumer onFilledTo) {
         IdHasher hasher = runs.hasher();
         return new Job() {
             private @Nullable RunWriter writer;
@@ -38,7 +51,7 @@ final class BatchIndexer {
             @Override
             public boolean step() {
                 if (writer == null) {
-                    writer = prepare(hole, hasher);
+                    writer = prepare(hole, hasher, new EntryScanner(hasher, listener), ranges);
                 }
                 while (written < batch.count()) {
                     if (writer.add(batch.hash(written), batch.place(written++))) {
@@ -52,16 +65,16 @@ final class BatchIndexer {
             @Override
             public void end(boolean complete) {
                 if (made != null) {
+                    onFilledTo.accept(made.end);
                     runs.add(made);
                 }
             }
         };
     }
 
-    private RunWriter prepare(Runs.Hole hole, IdHasher hasher) {
-        var scanner = new EntryScanner(hasher, ranges == null ? null : ranges::add);
+    private RunWriter prepare(Runs.Hole hole, IdHasher hasher, EntryScanner scanner, @Nullable IdRanges ranges) {
         scanner.resume(hole.instrument());
-        long end = scan(scanner, hole.start(), hole.end());
+        long end = scan(scanner, ranges, hole.start(), hole.end());
         batch.sort();
         if (filter != null) {
             filter.add(batch, end);
@@ -74,7 +87,7 @@ final class BatchIndexer {
                 storage, output, new Run.Plan(Run.Kind.YOUNG, hasher, span, HashRange.ALL, batch.count(), 0));
     }
 
-    private long scan(EntryScanner scanner, long start, long limit) {
+    private long scan(EntryScanner scanner, @Nullable IdRanges ranges, long start, long limit) {
         long end = Math.min(limit, start + storage.settings.batchBytes());
         long offset = start;
         batch.startAt(start);

@@ -44,9 +44,9 @@ final class Converter {
             return null;
         }
         if (batches == null) {
-            batches = new BatchIndexer(storage, log.segments, runs, null, null);
+            batches = new BatchIndexer(storage, log.segments, runs, null);
         }
-        return batches.fill(hole);
+        return batches.fill(hole, null);
     }
 
     /** A new run is about three times its final size, so those that wait for a merge must stay few. */

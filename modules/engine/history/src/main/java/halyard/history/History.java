@@ -324,6 +324,11 @@ public final class History implements AutoCloseable {
         return index.diskLookups();
     }
 
+    /** How much of the indexed log the ranges have yet to take in. */
+    long rangesLagBytes() {
+        return index.rangesLagBytes();
+    }
+
     /**
      * How many IDs it has indexed since opening that lay among their accounts' old ones. Once a history has outgrown
      * its filter, each such ID takes the disk to prove new.

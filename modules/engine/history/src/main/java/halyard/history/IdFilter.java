@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -161,9 +162,12 @@ final class IdFilter {
 
     private void add(Slab slab, long hash) {
         int at = view.line(slab, hash);
+        slab.bits.boundsCheck(at, LINE_BYTES);
+        byte[] array = slab.bits.byteArray();
+        long line = slab.bits.addressOffset() + at;
         long choices = choices(hash);
-        for (int word = 0; word < LINE_WORDS; word++, choices >>>= 6, at += Long.BYTES) {
-            slab.bits.putLong(at, slab.bits.getLong(at) | 1L << choices);
+        for (int word = 0; word < LINE_WORDS; word++, choices >>>= 6, line += Long.BYTES) {
+            UnsafeApi.putLong(array, line, UnsafeApi.getLong(array, line) | 1L << choices);
         }
     }
 

@@ -250,6 +250,10 @@ final class IdIndex {
         return indexer.unorderedIds();
     }
 
+    long rangesLagBytes() {
+        return Math.max(0, runs.end() - indexer.rangesFile.ranges.end());
+    }
+
     long diskLookups() {
         return probes.started();
     }
@@ -259,10 +263,10 @@ final class IdIndex {
         recent.prepareFirstFullTable();
         recent.release(runs.end());
         renewScreen();
-        long deadlineNs = indexer.work(nowNs);
+        long deadlineNs = indexer.work(nowNs, tail.end(), probes.futile());
         if (!mergesHeld) {
             long logBytes = tail.end() - segments.missing().length();
-            deadlineNs = Math.min(deadlineNs, merger.work(nowNs, logBytes));
+            deadlineNs = Math.min(deadlineNs, merger.work(nowNs, logBytes, indexer.letsWorkWait()));
             deadlineNs = Math.min(deadlineNs, Math.min(levelMerger.work(nowNs), converter.work(nowNs)));
         }
         deadlineNs = Math.min(deadlineNs, Math.min(scrub.work(nowNs), startFilesScrub.work(nowNs)));

@@ -21,6 +21,8 @@ final class Indexer {
     private final IdRanges.Reader screensReader;
     final RangesFile rangesFile;
     private final RangesCatchUp rangesCatchUp;
+    private final SpikeWatch spike;
+    private final LatestStems latestStems;
     private final BatchIndexer batches;
     private final JobLane lane;
 
@@ -50,7 +52,9 @@ final class Indexer {
         rangesCatchUp = new RangesCatchUp(storage, log, hasher, ranges);
         HistorySettings settings = storage.settings;
         filter = new IdFilter(storage, runs, settings.filterBytes() + settings.rangesBytes() - ranges.layout.bytes());
-        batches = new BatchIndexer(storage, log.segments, runs, filter, ranges);
+        batches = new BatchIndexer(storage, log.segments, runs, filter);
+        spike = new SpikeWatch(settings, storage.loop.nanoTime(), log.tail.end());
+        latestStems = new LatestStems(ranges);
         lane = new JobLane(storage, "index", REST_NS, this::nextJob, this::afterJob);
         own = screenFor(ownReader);
     }
@@ -65,6 +69,10 @@ final class Indexer {
         } finally {
             reader.close();
         }
+    }
+
+    boolean letsWorkWait() {
+        return spike.letsWorkWait();
     }
 
     long jobsEnded() {
@@ -116,12 +124,15 @@ final class Indexer {
         return new IdScreen(hasher, screenFor(screensReader), recent.unindexed(), hasCaughtUp());
     }
 
-    long work(long nowNs) {
-        return lane.work(nowNs, isInHurry());
+    long work(long nowNs, long logEnd, long futileLookups) {
+        long deadlineNs = spike.work(nowNs, logEnd, futileLookups);
+        // Batches go first, so their rests would leave the ranges no time.
+        return Math.min(
+                deadlineNs, lane.work(nowNs, isInHurry() || (spike.needsRanges() && ranges.end() < runs.end())));
     }
 
     private RunScreen screenFor(IdRanges.Reader reader) {
-        return new RunScreen(runs.end(), filter.view(), ranges, reader);
+        return new RunScreen(runs.end(), filter.view(), ranges, reader, latestStems);
     }
 
     private boolean isInHurry() {
@@ -135,16 +146,25 @@ final class Indexer {
             next = filter.nextJob();
         }
         if (next == null) {
-            next = rangesFile.nextJob();
+            next = rangesFile.nextJob(ranges.end() < runs.end());
         }
         if (next == null && canReadLog) {
             next = nextBatch();
         }
         long rangesDue = ranges.isInDoubt() ? Math.min(ranges.proofOffset(), writer.durableEnd()) : runs.end();
-        if (next == null && runs.isWhole() && ranges.end() < rangesDue) {
-            next = rangesCatchUp.nextJob(rangesDue);
+        if (next == null && runs.isWhole() && ranges.end() < rangesDue && !rangesMayLag()) {
+            next = rangesCatchUp.nextJob(rangesDue, !spike.needsRanges() && canDoWithoutRanges());
         }
         return next;
+    }
+
+    private boolean rangesMayLag() {
+        spike.onRangesBehindBy(runs.end() - ranges.end());
+        return spike.letsWorkWait() && canDoWithoutRanges();
+    }
+
+    private boolean canDoWithoutRanges() {
+        return !ranges.isInDoubt() && ranges.end() >= filter.view().start && latestStems.covering(runs.end()) != null;
     }
 
     private @Nullable Job nextBatch() {
@@ -165,7 +185,12 @@ final class Indexer {
             return null;
         }
         writer.hurry(hole.end());
-        return hole.end() <= writer.durableEnd() ? batches.fill(hole) : null;
+        if (hole.end() > writer.durableEnd()) {
+            return null;
+        }
+        return rangesMayLag() || ranges.end() < hole.start()
+                ? batches.fillAheadOfRanges(hole, latestStems)
+                : batches.fill(hole, ranges);
     }
 
     private void afterJob(@Nullable DamageException damage) {

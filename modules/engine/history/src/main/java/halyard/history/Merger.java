@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Merger {
     private static final int MAX_MERGES = 4;
+
+    /** An old ID takes a read of each young run, so even in a spike only so many merges' worth of them may pile up. */
+    private static final int MOST_WAITING_WIDTHS = 5;
+
     /** Merges go on at this pace when the log stands still. */
     private static final long IDLE_STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -43,8 +47,8 @@ final class Merger {
     }
 
     @SuppressWarnings("ReferenceEquality") // The list of runs is replaced on every change.
-    long work(long nowNs, long logEnd) {
-        if (lane.isBusy()) {
+    long work(long nowNs, long logEnd, boolean mayWait) {
+        if (lane.isBusy() || (mayWait && runs.young().size() < MOST_WAITING_WIDTHS * storage.settings.mergeWidth())) {
             return Long.MAX_VALUE;
         }
         if (considered != runs.young() || consideredArchivedBytes != stubs.archivedBytes()) {

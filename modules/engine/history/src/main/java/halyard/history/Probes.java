@@ -39,6 +39,7 @@ final class Probes {
     private boolean turnedAway;
     private long progress;
     private long started;
+    private long futile;
 
     Probes(Storage storage, EventLog log, Runs runs) {
         this.storage = storage;
@@ -56,6 +57,11 @@ final class Probes {
 
     long started() {
         return started;
+    }
+
+    /** How many searches were for an ID that turned out to be new. */
+    long futile() {
+        return futile;
     }
 
     /** See {@link History#within}. */
@@ -288,6 +294,7 @@ final class Probes {
         if (search.groupPlace < 0) {
             probe.findings.add(search.findings);
             probe.searched = true;
+            futile += probe.findings.state() == IdState.ABSENT ? 1 : 0;
         }
         if (search.group != null && search.isGroupWhole) {
             table.onGroupRead(probe, search.group);

@@ -6,7 +6,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the ranges up to the runs after a restart, a page of the log at a time. Other threads read the pages,
+ * Brings the ranges up to the runs after a restart or a spike, a page of the log at a time. Other threads read the pages,
  * so the indexer never waits for one that is in the archive.
  */
 final class RangesCatchUp {
@@ -32,9 +32,9 @@ final class RangesCatchUp {
 
     /** A job for the indexer's thread, or null while its page is being read. The log is durable up to the limit. */
     @Nullable
-    Job nextJob(long limit) {
+    Job nextJob(long limit, boolean rests) {
         if (pageLength > 0) {
-            return new Scan(limit);
+            return new Scan(limit, rests);
         }
         if (!reading && (stalledAtRepairs != log.repair.repairs() || storage.loop.nanoTime() >= retryNs)) {
             reading = true;
@@ -59,12 +59,20 @@ final class RangesCatchUp {
     private final class Scan implements Job {
         private final long limit;
 
-        Scan(long limit) {
+        /** The lane rests between two steps, so that all replicas don't take a core each when a spike ends. */
+        private boolean owesRest;
+
+        Scan(long limit, boolean rests) {
+            owesRest = rests;
             this.limit = limit;
         }
 
         @Override
         public boolean step() {
+            if (owesRest) {
+                owesRest = false;
+                return false;
+            }
             for (int block = 0;
                     block < Math.min(pageLength, limit - pageStart);
                     block += EventBlock.length(page, block)) {

@@ -23,6 +23,9 @@ final class RangesFile {
     /** The log grows by this many times the file's size between two copies. */
     private static final int LOG_BYTES_PER_BYTE = 8;
 
+    /** Small ranges would otherwise be copied after every page that they catch up on. */
+    private static final long CATCH_UP_BYTES_A_COPY = 256 << 20;
+
     // A record is a checksum, its own length, a page's number, and the used part of each of that page's pools.
     private static final int LENGTH_OFFSET = 4;
     private static final int NUMBER_OFFSET = 8;
@@ -93,14 +96,15 @@ final class RangesFile {
 
     /** A job that takes a peer's ranges or saves these, or null if none is due. Nothing may be added while it runs. */
     @Nullable
-    Job nextJob() {
+    Job nextJob(boolean isCatchingUp) {
         if (draft != null) {
             return new Adopt(draft);
         }
         if (ranges.isInDoubt()) {
             return ranges.end() >= ranges.proofOffset() ? new Prove(Objects.requireNonNull(secondOpinion)) : null;
         }
-        return isDamaged || ranges.end() - savedEnd > ranges.usedBytes * LOG_BYTES_PER_BYTE ? new Save() : null;
+        long dueBytes = Math.max(ranges.usedBytes * LOG_BYTES_PER_BYTE, isCatchingUp ? CATCH_UP_BYTES_A_COPY : 0);
+        return isDamaged || ranges.end() - savedEnd > dueBytes ? new Save() : null;
     }
 
     /** Whether every record that an intact header announces is intact too. */

@@ -1,6 +1,7 @@
 package halyard.history;
 
 import halyard.orders.ClientId;
+import org.jspecify.annotations.Nullable;
 
 /** Rules IDs out of the index files as of one moment, by the filter and the ranges. For one thread. */
 final class RunScreen {
@@ -8,27 +9,28 @@ final class RunScreen {
     final long end;
 
     private final IdFilter.View filter;
-    private final StemMarks stems;
+    private final @Nullable StemMarks stems;
     private final IdRanges.Reader ranges;
 
-    /** After a start, the ranges lag the files. */
+    /** After a start and in a spike, the ranges lag the files. */
     private final long rangesEnd;
 
-    RunScreen(long end, IdFilter.View filter, IdRanges ranges, IdRanges.Reader reader) {
+    RunScreen(long end, IdFilter.View filter, IdRanges ranges, IdRanges.Reader reader, LatestStems latest) {
         this.end = end;
         this.filter = filter;
         this.ranges = reader;
-        stems = ranges.stems;
+        stems = latest.covering(end);
         rangesEnd = ranges.trustedEnd();
     }
 
     boolean isAboveItsStem(ClientId id) {
-        return rangesEnd >= end && stems.isBelow(id);
+        return stems != null && stems.isBelow(id);
     }
 
     /** Loads what is asked first into the cache. The result means nothing, but must be kept. */
     long warm(long[] hashes, int[] accounts, int count) {
-        return filter.start == 0 ? filter.warm(hashes, count) : ranges.warm(accounts, count);
+        long sum = filter.start == 0 || rangesEnd < end ? filter.warm(hashes, count) : 0;
+        return filter.start == 0 ? sum : sum + ranges.warm(accounts, count);
     }
 
     boolean mayHold(long hash, int account, int instrument, ClientId id) {
@@ -45,6 +47,6 @@ final class RunScreen {
     }
 
     private boolean mayLieBefore(long offset, int account, ClientId id) {
-        return rangesEnd < offset || ranges.mayHoldBefore(offset, account, id);
+        return rangesEnd < offset ? !isAboveItsStem(id) : ranges.mayHoldBefore(offset, account, id);
     }
 }

@@ -105,7 +105,7 @@ final class ComputedPast extends CountingDisk {
             file.ranges.beginBlock(offset, (int) Math.min(Integer.MAX_VALUE, end - offset));
         }
         file.ranges.publish();
-        for (Job save = file.nextJob(); save != null && !save.step(); ) {}
+        for (Job save = file.nextJob(false); save != null && !save.step(); ) {}
     }
 
     private static Run.Plan plan(
