@@ -17,6 +17,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [commit-log](commit-log.md) | One write for all of a node's journals. |
 | [disk-writes](disk-writes.md) | The disk's bytes, a sync's time, and a device for the journal. |
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
+| [lagging-ranges](lagging-ranges.md) | What the index may put off in a spike. |
 | [rebuild](rebuild.md) | Restarts and rebuilds at any age, and what an aged venue measured. |
 | [archive](archive.md) | Moving old events to slow storage, why the index is thinned and stays, and rebuilds that count before they have the history. |
 | [order-book](order-book.md) | The books' structures. |
