@@ -3,6 +3,7 @@ package halyard.orders;
 import static halyard.orders.ByteWriter.putVarLong;
 import static halyard.orders.ByteWriter.putWord;
 
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One order action. Mutable and reused; fields that its kind doesn't use mean nothing. */
@@ -37,6 +38,8 @@ public final class Action {
     private static final int TELLS_OWNER_BIT = 0x08;
     /** A word follows, with the sender and above it {@link #isShared}. Only behind a prefix, since a first byte with it is no action's. */
     private static final int SENDER_BIT = FIRST_OTHER_TAG;
+    /** Behind the prefix and the flags. */
+    private static final int SENDER_AT = Integer.BYTES + 1;
     /** Stands for the third bit of the time in force. */
     private static final int DAY_BIT = 0x80;
 
@@ -289,6 +292,30 @@ public final class Action {
             ownTerms().read(in);
             hasTerms = !terms.isPlain();
         }
+    }
+
+    /**
+     * Whether the event or entry at {@code start} begins with what {@link #write} made of an action with a tag, but for the bits that
+     * a primary sets. If the primary has changed more, this is false.
+     */
+    public static boolean isSequencedAs(DirectBuffer sent, int at, int length, DirectBuffer sequenced, int start) {
+        if (length > sequenced.capacity() - start) {
+            return false;
+        }
+        long first = sent.getLong(at);
+        long differs =
+                (first ^ sequenced.getLong(start)) & ~((long) (RESERVATION_BIT | TELLS_OWNER_BIT) << Integer.SIZE);
+        int from = Long.BYTES;
+        if ((first >>> Integer.SIZE & SENDER_BIT) != 0) {
+            differs |= (sent.getLong(at + SENDER_AT) ^ sequenced.getLong(start + SENDER_AT)) & Long.MAX_VALUE;
+            from = SENDER_AT + Long.BYTES;
+        }
+        for (; from < length - Long.BYTES; from += Long.BYTES) {
+            differs |= sent.getLong(at + from) ^ sequenced.getLong(start + from);
+        }
+        // The last word ends with the action. Bytes of it that lie before the rest are shifted out.
+        long last = sent.getLong(at + length - Long.BYTES) ^ sequenced.getLong(start + length - Long.BYTES);
+        return (differs | last >>> (from + Long.BYTES - length) * Byte.SIZE) == 0;
     }
 
     /** Passes over an action without terms. */

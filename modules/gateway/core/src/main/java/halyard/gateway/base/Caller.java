@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A session, as the packages below it see it: its key, its rare states, and the answers that any request may get. The rare states
  * are bits of one word, so a plain order tests them all at once. Its client hears no answer once it has ended.
  */
-public final class Caller {
+public abstract class Caller {
     public static final int CLOSED = 1;
     /** Its adapter has thrown, so it hears nothing but its end. */
     public static final int FAILED = 1 << 1;
@@ -34,18 +34,29 @@ public final class Caller {
     /** Until its rate limit lets another order pass. */
     public int rateWaitMs;
 
-    private final AwakeClock clock;
+    /** Its latest input reached this host no earlier, on the loop's clock. */
+    public long inputSinceNs;
+    /** When that was read, on the awake clock. */
+    public long inputReadNs;
+    // Of its latest ack and its latest tick, on the busy clock.
+    public long answeredNs;
+    public long tickedNs;
+
+    protected final AwakeClock clock;
     private final RequestListener client;
-    private final Runnable closeSession;
+
     private final RetryAdvice advice = new RetryAdvice();
     private int rareStates;
 
-    public Caller(Context context, int key, Meters meters, RequestListener client, Runnable closeSession) {
+    protected Caller(Context context, int key, Meters meters, RequestListener client) {
         this.key = key;
         this.meters = meters;
         this.client = client;
-        this.closeSession = closeSession;
+
         clock = context.clock();
+        inputSinceNs = context.loop().nanoTime();
+        inputReadNs = clock.nowNs();
+        tickedNs = clock.busyNs();
         outflow = new Outflow(context, client, firmId());
         set(UNNAMED, SessionKey.number(key) == 0);
         meters.addSessions(1);
@@ -114,13 +125,16 @@ public final class Caller {
     /** Closes the whole session, and tells its client why. */
     public void end(EndCause cause, String reason) {
         if (isOpen()) {
-            closeSession.run();
+            close();
             client.onEnded(cause, reason);
         }
     }
 
+    /** Ends the session without a word to its client. */
+    public abstract void close();
+
     /** For its session, once. */
-    public void onClosed() {
+    protected void onClosed() {
         set(CLOSED, true);
         meters.addSessions(-1);
     }

@@ -1,6 +1,5 @@
 package halyard.gateway.base;
 
-import halyard.gateway.orders.RateLimits;
 import halyard.gateway.uplink.WorkerPort;
 import halyard.orders.Site;
 import halyard.runtime.Loop;
@@ -16,8 +15,7 @@ public record Context(
         AwakeClock clock,
         Meters meters,
 
-        CoreLimits limits,
-        RateLimits rates) {
+        CoreLimits limits) {
     /** On the {@linkplain AwakeClock#busyNs busy clock}, so that what piles up in a long pause is read before anything is called late. */
     public long answerByNs(Deadline deadline) {
         return busyNsAt(deadline.answerByNs());

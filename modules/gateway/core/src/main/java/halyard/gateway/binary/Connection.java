@@ -6,6 +6,7 @@ import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
+import halyard.gateway.orders.IdTexts;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.session.Presence;
@@ -41,6 +42,7 @@ final class Connection extends EncodingClient implements LinkHandler {
     private long heardNs;
 
     private final ArrayDeque<List<Instrument>> untold = new ArrayDeque<>(0);
+    private boolean hasPolled;
     private boolean closed;
 
     /** The session whose worker it keeps from changing, or 0. */
@@ -153,7 +155,10 @@ final class Connection extends EncodingClient implements LinkHandler {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
             session.onInput(link.inputSinceNs());
-            session.timer.onInput(requests.isPoll() && !session.feed.isSubscribed());
+            if (requests.isPoll() || hasPolled) {
+                hasPolled = requests.isPoll();
+                session.timer.onInput(hasPolled && !session.feed.isSubscribed());
+            }
             tellNewListings();
             requests.dispatch(session, this);
         }
@@ -215,9 +220,9 @@ final class Connection extends EncodingClient implements LinkHandler {
     }
 
     @Override
-    public void onAnswer(long request, EventReader event) {
-        super.onAnswer(request, event);
-        Objects.requireNonNull(session).timer.onOutput();
+    public void onAnswer(long request, EventReader event, IdTexts ids) {
+        super.onAnswer(request, event, ids);
+        Objects.requireNonNull(session).onAckSent();
     }
 
     @Override
@@ -340,8 +345,8 @@ final class Connection extends EncodingClient implements LinkHandler {
             link.setOwner(login.firm().id());
             session = server.core.open(login, logon.session(), logon.cursors(), this);
             server.places.take(login.firm().id());
-            tenure = session.tenure;
-            session.tenure.nameProgram(logon.programName());
+            sender = session;
+            session.nameProgram(logon.programName());
             session.tenure.begin(logon.claim());
             if (logon.listingDigest() == 0 && moved == null && !server.core.hasListingsToTell()) {
                 session.start.awaitListings();

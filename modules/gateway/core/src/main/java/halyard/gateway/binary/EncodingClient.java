@@ -2,12 +2,13 @@ package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.events.EventReader;
+import halyard.gateway.orders.IdTexts;
+import halyard.gateway.orders.Sender;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.Client;
 import halyard.gateway.session.PassedBarrier;
-import halyard.gateway.session.Tenure;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
@@ -31,7 +32,7 @@ abstract class EncodingClient implements Client {
     Link link;
 
     @SuppressWarnings("NullAway.Init") // Set by the logon.
-    Tenure tenure;
+    Sender sender;
 
     EncodingClient(BinaryServer server, Link link) {
         this.server = server;
@@ -49,17 +50,17 @@ abstract class EncodingClient implements Client {
     @Override
     public void onAck(EventReader event, boolean repeat) {
         tellNewListings();
-        server.reports.ack(link, tenure.originOf(event.action), AckEncoder.requestNullValue(), event, repeat);
+        server.reports.ack(link, sender.originOf(event.action), AckEncoder.requestNullValue(), event, repeat);
     }
 
     @Override
-    public void onAnswer(long request, EventReader event) {
-        server.reports.ack(link, tenure.originOf(event.action), request, event, false);
+    public void onAnswer(long request, EventReader event, IdTexts ids) {
+        server.reports.answer(link, sender.originOf(event.action), request, event, ids);
     }
 
     @Override
     public void onRepeat(long request, EventReader event) {
-        server.reports.ack(link, tenure.originOf(event.action), request, event, true);
+        server.reports.ack(link, sender.originOf(event.action), request, event, true);
     }
 
     @Override

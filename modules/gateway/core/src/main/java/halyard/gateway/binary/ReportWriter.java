@@ -20,6 +20,7 @@ import halyard.clientprotocol.sbe.RejectEncoder;
 import halyard.clientprotocol.sbe.StatusCode;
 import halyard.clientprotocol.sbe.UnknownEncoder;
 import halyard.events.EventReader;
+import halyard.gateway.orders.IdTexts;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;
@@ -68,6 +69,22 @@ final class ReportWriter {
     }
 
     void ack(Link link, Origin origin, long request, EventReader event, boolean repeat) {
+        writeAckFields(link, origin, request, event, repeat);
+        endAck(link, event.action.clientId, event.action.refId);
+    }
+
+    /** A Submit ends in the same two texts as its ack. */
+    void answer(Link link, Origin origin, long request, EventReader event, IdTexts ids) {
+        if (ids.length() == 0) {
+            ack(link, origin, request, event, false);
+        } else {
+            writeAckFields(link, origin, request, event, false);
+            ids.copyTo(ack.buffer(), ack.limit());
+            link.commit(ack.limit() + ids.length());
+        }
+    }
+
+    private void writeAckFields(Link link, Origin origin, long request, EventReader event, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
         beginAck(link, event, repeat ? 0 : event.reportNumber);
@@ -84,7 +101,6 @@ final class ReportWriter {
                 .putLong(AckEncoder.requestEncodingOffset(), request)
                 .putInt(AckEncoder.attemptTagEncodingOffset(), action.attemptTag)
                 .putCode(AckEncoder.originEncodingOffset(), origin.ordinal());
-        endAck(link, action.clientId, action.refId);
     }
 
     void cut(Link link, EventReader event) {

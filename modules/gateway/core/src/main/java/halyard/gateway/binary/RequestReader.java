@@ -24,6 +24,7 @@ import halyard.clientprotocol.sbe.SubmitWithTermsDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeDecoder;
 import halyard.gateway.base.Deadline;
+import halyard.gateway.orders.IdTexts;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Tenure;
@@ -109,6 +110,7 @@ final class RequestReader {
     private final Action action = new Action();
     private final OrderTerms terms = new OrderTerms();
     private final QuoteReader quotes = new QuoteReader();
+    private final IdTexts ids = new IdTexts();
     private final Deadline deadline = new Deadline();
     private DirectBuffer frame = new UnsafeBuffer();
     private int template;
@@ -302,12 +304,17 @@ final class RequestReader {
         action.price = submit.getLong(SubmitDecoder.priceEncodingOffset());
         action.quantity = submit.getLong(SubmitDecoder.quantityEncodingOffset());
         action.attemptTag = submit.getInt(SubmitDecoder.attemptTagEncodingOffset());
-        int refId = readId(BLOCK_AT + blockLength, action.clientId);
-        if (!isNew) {
-            readId(refId, action.refId);
-        }
+        int texts = BLOCK_AT + blockLength;
+        int refId = readId(texts, action.clientId);
+        int end = isNew ? refId + ID_PREFIX : readId(refId, action.refId);
+        boolean hasStrayRef = isNew && frame.getByte(refId) != 0;
         connection.stamp(deadline);
-        session.submit(request, action, resubmission, deadlineNs == 0 ? deadline : deadline.expireAt(deadlineNs));
+        session.submitWithTexts(
+                request,
+                action,
+                resubmission,
+                deadlineNs == 0 ? deadline : deadline.expireAt(deadlineNs),
+                hasStrayRef ? IdTexts.NONE : ids.wrap(frame, texts, end - texts));
     }
 
     private void massCancel(Session session, Connection connection) {

@@ -2,7 +2,6 @@ package halyard.gateway.directory;
 
 import halyard.gateway.base.Caller;
 import halyard.orders.Action;
-import halyard.orders.Directory;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.venue.Firm;
@@ -34,18 +33,21 @@ public final class Permissions {
         }
         // Its mass cancels go by its own copy, so they would miss an order on an account that the copy lacks.
         ShardRules shard = directory.shards.withInstrument(action.instrument);
-        Directory copy = shard.directory();
-        if (copy.number() < loginNumber && !copy.accountsOf(firm.id()).contains(action.account)) {
+        if (!areCurrentOn(shard) && !shard.directory().accountsOf(firm.id()).contains(action.account)) {
             caller.reject(request, shard.replicas.absenceCause(), null);
             return false;
         }
         return true;
     }
 
+    /** Whether the shard's copy of the directory has come as far as the login. It then stays so. */
+    public boolean areCurrentOn(ShardRules shard) {
+        return shard.directory().number() >= loginNumber;
+    }
+
     /** Whether the shard has heard of the last change to the firm's accounts, by which it judges a mass cancel. */
     public boolean areKnownTo(ShardRules shard) {
-        Directory copy = shard.directory();
-        return copy.number() >= loginNumber || copy.accountsOf(firm.id()).equals(firm.accounts());
+        return areCurrentOn(shard) || shard.directory().accountsOf(firm.id()).equals(firm.accounts());
     }
 
     /** For a query of the firm's orders. */

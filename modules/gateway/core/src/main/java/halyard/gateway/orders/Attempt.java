@@ -1,14 +1,12 @@
 package halyard.gateway.orders;
 
-import halyard.gateway.session.Session;
-import halyard.gateway.uplink.Submission;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One action that a client is waiting for. Pooled by {@link AttemptTable}. */
-public final class Attempt extends Submission {
+/** One action that a client is waiting for. Pooled by its table. */
+final class Attempt extends Lane.Entry {
     enum State {
         /** Not sent, and waiting in the {@link SessionOrderQueue}. */
         IN_LINE,
@@ -28,7 +26,7 @@ public final class Attempt extends Submission {
 
     /** Null while the attempt is in the pool. */
     @Nullable
-    Session session;
+    Sender sender;
 
     long request;
 
@@ -36,8 +34,6 @@ public final class Attempt extends Submission {
     long arrivedNs;
     long answerByNs;
 
-    /** On the loop's own clock, for the meters. */
-    long receivedNs;
     /** The last earlier epoch that this cancel went to, while the stream may still show it there. Otherwise 0. */
     int doubtfulEpoch;
 
@@ -54,16 +50,12 @@ public final class Attempt extends Submission {
     boolean isLookedUp;
 
     // For the Backlog.
-    Lane.@Nullable Line line;
-
-    @Nullable
-    Attempt ahead;
-
-    @Nullable
-    Attempt behind;
 
     long queuedAs;
     boolean isHeldCancel;
+
+    /** If it has left the ring, the number that it was sent with, until it gets another. Otherwise 0. */
+    long ringNumber;
 
     // For the AttemptTable.
     boolean isHashed;
@@ -79,8 +71,17 @@ public final class Attempt extends Submission {
         number = slot;
     }
 
-    Session owner() {
-        return Objects.requireNonNull(session);
+    /** What the rest of it has is set before each use. */
+    void clear() {
+        sender = null;
+        naming = null;
+        resubmission = false;
+        awaitedLoans = 0;
+        doubtfulEpoch = 0;
+    }
+
+    Sender owner() {
+        return Objects.requireNonNull(sender);
     }
 
     boolean mayBeSequenced() {

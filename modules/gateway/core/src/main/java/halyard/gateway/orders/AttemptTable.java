@@ -1,105 +1,48 @@
 package halyard.gateway.orders;
 
-import halyard.gateway.base.CoreLimits;
-import halyard.gateway.session.Session;
 import halyard.orders.Action;
-import halyard.orders.AttemptTags;
-import halyard.orders.SessionKey;
 import halyard.runtime.HashChains;
-import halyard.runtime.SharedBudget;
 import halyard.runtime.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's unanswered attempts, by number, by age and by ID. Nearly all are sequenced in the order in which they came, so the
- * next in line is tried first, and only those that an event has passed over are hashed. It grows to its working size and then
+ * A shard's attempts that are on the general path, by number, by age and by ID. Most are sequenced in the order in which they came,
+ * so the next in line is tried first, and only those that an event has passed over are hashed. It grows to its working size and then
  * makes no garbage.
  */
-public final class AttemptTable {
+final class AttemptTable {
     private static final int SLOT_BITS = 24;
-    private static final long FULL_LOOK_NS = 100_000_000;
-    private static final int QUIET_PENDING = 32;
 
     private static final int ATTEMPTS_MADE_TOGETHER = 256;
 
-    /** Pending attempts by kind, of one firm. */
-    public static final class Share {
-        private int orders;
-        private int urgent;
-
-        private void count(Action action, int change) {
-            if (action.kind.isUrgent()) {
-                urgent += change;
-            } else {
-                orders += change;
-            }
-        }
-    }
-
-    // Of all the gateway's workers.
-    private final SharedBudget.Part orders;
-    private final SharedBudget.Part urgents;
-
-    private final Int2ObjectHashMap<Share> byFirm = new Int2ObjectHashMap<>();
-
-    private final int shard;
-    private final int capacity;
     private final long seed;
     private final HashChains chains = new HashChains();
 
     private final List<Attempt> slots = new ArrayList<>();
     private final Slots places = new Slots();
-    private long nextFullLookNs;
+
     private @Nullable Attempt oldest;
     private @Nullable Attempt newest;
 
     /** Those older than this are in the chains, and no others. */
     private @Nullable Attempt nextInLine;
 
-    private final AttemptTags tags;
-
-    AttemptTable(int shard, CoreLimits limits, long seed) {
-        capacity = limits.shared.settings.pendingAttempts();
-        if (capacity < 8 || capacity > 1 << SLOT_BITS) {
-            throw new IllegalArgumentException("pending attempts must be 8 to " + (1 << SLOT_BITS));
+    AttemptTable(int capacity, long seed) {
+        if (capacity < 8 || capacity > 1 << (SLOT_BITS - 1)) {
+            throw new IllegalArgumentException("pending attempts must be 8 to " + (1 << (SLOT_BITS - 1)));
         }
-        this.shard = shard;
-        orders = limits.emptyPartOf("orders on shard " + shard, capacity);
-        urgents = limits.emptyPartOf("cancels and reduces on shard " + shard, capacity);
         this.seed = seed;
-        tags = new AttemptTags(seed);
     }
 
-    /**
-     * New orders leave a quarter of the table to cancels and reduces. A firm may have only as many of a kind as places
-     * are still free, so however loud it is, it leaves room to others. Beyond that it may cancel each of its orders,
-     * and a quiet session of its own goes on.
-     */
-    boolean admits(Session session, boolean urgent) {
-        Share share = shareOf(session);
-        long free = capacity - orders.used() - urgents.used();
-        long room = urgent ? free : Math.min(free, capacity - capacity / 4 - orders.used());
-        return room > 0 && ((urgent ? share.urgent - share.orders : share.orders) < room || isQuiet(session));
+    boolean isEmpty() {
+        return oldest == null;
     }
 
-    /** For a resubmission that is only looked up, when {@link #admits} says no. It leaves an eighth of the table. */
-    boolean admitsLookup(Session session) {
-        return shareOf(session).orders < capacity - capacity / 8 - orders.used() - urgents.used();
-    }
-
-    private SharedBudget.Part partOf(Action action) {
-        return action.kind.isUrgent() ? urgents : orders;
-    }
-
-    boolean isQuiet(Session session) {
-        return session.pendingAttempts[shard] <= Math.min(QUIET_PENDING, capacity / 32);
-    }
-
-    Attempt add(Session session, Action action) {
+    /** One from the pool, which must then be added. */
+    Attempt blank() {
         int slot = places.take();
         if (slot == slots.size()) {
             // Many at once lie side by side.
@@ -107,15 +50,10 @@ public final class AttemptTable {
                 slots.add(new Attempt(slots.size()));
             }
         }
-        Attempt attempt = slots.get(slot);
-        attempt.session = session;
-        session.pendingAttempts[shard]++;
-        shareOf(session).count(action, 1);
-        partOf(action).add(1);
-        attempt.action.set(action);
-        if (action.attemptTag == Action.NO_ATTEMPT) {
-            attempt.action.attemptTag = tags.next();
-        }
+        return slots.get(slot);
+    }
+
+    void add(Attempt attempt) {
         attempt.isHashed = false;
         nextInLine = nextInLine == null ? attempt : nextInLine;
         attempt.older = newest;
@@ -126,7 +64,6 @@ public final class AttemptTable {
             newest.newer = attempt;
         }
         newest = attempt;
-        return attempt;
     }
 
     /** Makes {@link #find} forget the attempt's present number, so that late answers to it are ignored. */
@@ -173,15 +110,16 @@ public final class AttemptTable {
         return attempt.isHashed ? search(chains.after(slotOf(attempt.number)), action) : firstHashedAt(action);
     }
 
-    @Nullable
-    Attempt oldest() {
-        return oldest;
+    List<Attempt> toList() {
+        var all = new ArrayList<Attempt>();
+        for (Attempt at = oldest; at != null; at = at.newer) {
+            all.add(at);
+        }
+        return all;
     }
 
-    /** Deadlines are nearly in the order of age. One that had waited before it came here may be found a little late. */
-    void forEachOverdue(long busyNs, Consumer<Attempt> remover) {
-        boolean looksAtAll = busyNs >= nextFullLookNs;
-        nextFullLookNs = looksAtAll ? busyNs + FULL_LOOK_NS : nextFullLookNs;
+    /** Unless it {@code looksAtAll}, it stops at the oldest that is not overdue. */
+    void forEachOverdue(long busyNs, boolean looksAtAll, Consumer<Attempt> remover) {
         for (Attempt at = oldest, next; at != null && (looksAtAll || busyNs > at.answerByNs); at = next) {
             next = at.newer;
             if (busyNs > at.answerByNs) {
@@ -206,10 +144,7 @@ public final class AttemptTable {
         } else {
             attempt.newer.older = attempt.older;
         }
-        attempt.owner().pendingAttempts[shard]--;
-        shareOf(attempt.owner()).count(attempt.action, -1);
-        partOf(attempt.action).add(-1);
-        attempt.session = null;
+        attempt.clear();
         renumber(attempt);
         places.free(slotOf(attempt.number));
     }
@@ -252,15 +187,6 @@ public final class AttemptTable {
 
     private static int slotOf(long number) {
         return (int) number & ((1 << SLOT_BITS) - 1);
-    }
-
-    private Share shareOf(Session session) {
-        Share share = session.shares[shard];
-        if (share == null) {
-            share = byFirm.computeIfAbsent(SessionKey.firm(session.key), (int firm) -> new Share());
-            session.shares[shard] = share;
-        }
-        return share;
     }
 
     private int hashOf(Action action) {

@@ -1,10 +1,8 @@
 package halyard.gateway.orders;
 
 import halyard.gateway.base.AwakeClock;
-import halyard.gateway.session.Session;
 import halyard.gateway.uplink.ReplicaRequests;
 import halyard.orders.ActionKind;
-import halyard.orders.SessionKey;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>While North or South is lost they may wait much longer. Acks wait for West then anyway, and the other site has too little
  * to spare for the retries, and for cancels of orders that never entered. Those would keep the shedding going.
  */
-public final class Backlog {
+final class Backlog {
     static final long LOOK_NS = 1_000_000;
 
     private static final long BURST_NS = 50_000_000;
@@ -37,19 +35,16 @@ public final class Backlog {
     /** Instruments that share a counter only shed a little sooner. */
     private static final int INSTRUMENT_COUNTERS = 4096;
 
-    /** A session's two lines. Nothing in the second passes what is in the first. */
-    public record Lines(Lane.Line urgent, Lane.Line orders, Demand.Source demand) {}
-
     private final AwakeClock clock;
     private final int shard;
     private final Demand demand;
     private final BooleanSupplier isSiteLost;
-    private final Lane urgent = new Lane();
-    private final Lane orders = new Lane();
+    private final Lane<Attempt> urgent = new Lane<>(Attempt.class);
+    private final Lane<Attempt> orders = new Lane<>(Attempt.class);
     private final int[] ordersByInstrument = new int[INSTRUMENT_COUNTERS];
     private final Predicate<Attempt> isFirstOfItsSession = this::isFirstOfItsSession;
     private final Predicate<Attempt> isLoud =
-            attempt -> !linesOf(attempt.owner()).demand.isModest();
+            attempt -> !linesOf(attempt.owner()).demand().isModest();
     private long added;
     /** Cancels that found no primary. Until they have gone, nobody's new order may. */
     private int heldCancels;
@@ -76,6 +71,11 @@ public final class Backlog {
         return urgent.size() == 0 && orders.size() == 0;
     }
 
+    /** Whether nothing waits, and nothing has lately been shed. */
+    boolean isIdle() {
+        return isEmpty() && clock.nowNs() >= standsUntilNs;
+    }
+
     /** Whether an attempt would pass nothing that it mustn't, and nothing of its own kind. */
     boolean isClearFor(Attempt attempt) {
         if (isEmpty() && heldCancels == 0) {
@@ -84,21 +84,23 @@ public final class Backlog {
         Lines lines = linesOf(attempt.owner());
         return switch (attempt.action.kind) {
             case CANCEL -> urgent.size() == 0;
-            case REDUCE -> urgent.size() == 0 && lines.orders.first() == null;
-            case NEW, REPLACE -> orders.size() == 0 && heldCancels == 0 && lines.urgent.first() == null;
+            case REDUCE -> urgent.size() == 0 && lines.orders().isEmpty();
+            case NEW, REPLACE ->
+                orders.size() == 0 && heldCancels == 0 && lines.urgent().isEmpty();
         };
     }
 
     /** Whether a new order should be rejected at once, which spares its client the wait and then the cancel. */
-    boolean turnsAway(Session session, int instrument) {
+    boolean turnsAway(Sender sender, int instrument) {
         if (clock.nowNs() >= standsUntilNs) {
             return false;
         }
-        Lines lines = linesOf(session);
-        boolean late = wouldWaitTooLong(lines.orders, instrument) && !lines.demand.isModest();
+        Lines lines = linesOf(sender);
+        boolean late =
+                wouldWaitTooLong(lines.orders(), instrument) && !lines.demand().isModest();
         if (late) {
             standsUntilNs = clock.nowNs() + CALM_NS;
-            lines.demand.onAsked();
+            lines.demand().onAsked();
         }
         return late;
     }
@@ -108,13 +110,14 @@ public final class Backlog {
 
         Lines lines = linesOf(attempt.owner());
 
-        lines.demand.onAsked();
+        lines.demand().onAsked();
         attempt.queuedAs = ++added;
         attempt.isHeldCancel = held;
         count(attempt, 1);
         ActionKind kind = attempt.action.kind;
-        boolean inOrder = !kind.isUrgent() || (kind == ActionKind.REDUCE && lines.orders.first() != null);
-        (inOrder ? lines.orders : lines.urgent).add(attempt);
+        boolean inOrder = !kind.isUrgent()
+                || (kind == ActionKind.REDUCE && !lines.orders().isEmpty());
+        (inOrder ? lines.orders() : lines.urgent()).add(attempt);
     }
 
     void markAsHeld(Attempt cancel) {
@@ -131,7 +134,7 @@ public final class Backlog {
     }
 
     /** Offers the exit what a link has credit for. It must {@link #remove} each. */
-    void serve(ReplicaRequests link, Lane.Exit exit) {
+    void serve(ReplicaRequests link, Lane.Exit<Attempt> exit) {
         if (!isEmpty()) {
             urgent.serve(link.credit(true, urgent.size()), attempt -> true, exit);
             servedSinceLook +=
@@ -141,7 +144,7 @@ public final class Backlog {
     }
 
     /** Call it every turn, with the loop's own time. It offers the exit what has waited too long, reduces among it. */
-    void forEachOverdue(long loopNs, Lane.Exit exit) {
+    void forEachOverdue(long loopNs, Lane.Exit<Attempt> exit) {
         long nowNs = clock.nowNs();
         if (orders.size() == 0 || !stood) {
             stood = orders.size() > 0;
@@ -167,22 +170,22 @@ public final class Backlog {
         }
     }
 
-    void forEach(Lane.Exit exit) {
+    void forEach(Lane.Exit<Attempt> exit) {
         urgent.forEachBefore(Long.MAX_VALUE, attempt -> true, exit);
         orders.forEachBefore(Long.MAX_VALUE, attempt -> true, exit);
     }
 
     /** The session's oldest attempt here, if any. */
     @Nullable
-    Attempt firstOf(Session session) {
-        Lines lines = linesOf(session);
-        Attempt order = lines.orders.first();
-        return order != null && isFirstOfItsSession(order) ? order : lines.urgent.first();
+    Attempt firstOf(Sender sender) {
+        Lines lines = linesOf(sender);
+        Attempt order = orders.firstOf(lines.orders());
+        return order != null && isFirstOfItsSession(order) ? order : urgent.firstOf(lines.urgent());
     }
 
     private boolean wouldWaitTooLong(Lane.Line line, int instrument) {
         if (isSiteLost.getAsBoolean()) {
-            Attempt first = line.first();
+            Attempt first = orders.firstOf(line);
             return first != null && clock.turnNs() - first.receivedNs > SITE_LOST_WAIT_NS;
         }
         boolean busy = ordersByInstrument[instrument % INSTRUMENT_COUNTERS] * BUSY_PARTS >= orders.size();
@@ -190,7 +193,7 @@ public final class Backlog {
     }
 
     private boolean isFirstOfItsSession(Attempt order) {
-        Attempt cancel = linesOf(order.owner()).urgent.first();
+        Attempt cancel = urgent.firstOf(linesOf(order.owner()).urgent());
         return cancel == null || cancel.queuedAs > order.queuedAs;
     }
 
@@ -201,12 +204,12 @@ public final class Backlog {
         }
     }
 
-    private Lines linesOf(Session session) {
-        Lines lines = session.lines[shard];
+    private Lines linesOf(Sender sender) {
+        Lines lines = sender.on(shard).lines;
         if (lines == null) {
-            int firm = SessionKey.firm(session.key);
+            int firm = sender.firmId();
             lines = new Lines(urgent.newLine(firm), orders.newLine(firm), demand.newSource(firm));
-            session.lines[shard] = lines;
+            sender.on(shard).lines = lines;
         }
         return lines;
     }

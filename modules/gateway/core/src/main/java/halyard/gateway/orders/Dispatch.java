@@ -1,28 +1,28 @@
 package halyard.gateway.orders;
 
 import halyard.gateway.base.Context;
-import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.ReplicaLink;
+import halyard.gateway.uplink.Replicas;
 import halyard.orders.ActionKind;
 
 /** The three ways on for a shard's attempt, once it is decided: to a replica, into the {@link Backlog}, or out of the table. */
-public final class Dispatch {
-    final AttemptTable table;
+final class Dispatch {
+    final int shard;
+    final Attempts attempts;
     final Backlog backlog;
+    final SessionOrderQueue sessionOrderQueue;
+    final RateLimits rates;
 
     private final Context context;
-    private final int shard;
-    private final SessionOrderQueue sessionOrderQueue;
     private final LookupWindow lookups = new LookupWindow();
 
-    public Dispatch(Context context, Shard parts) {
+    Dispatch(Context context, Replicas replicas, int shard, RateLimits rates) {
         this.context = context;
-        shard = parts.index;
-        sessionOrderQueue = parts.sessionOrderQueue;
-        backlog = new Backlog(context.clock(), shard, parts.replicas::lacksANearSite);
-        table = new AttemptTable(
-                shard, context.limits(), context.loop().random().nextLong());
-        sessionOrderQueue.findAttemptsWith(table::find);
+        this.shard = shard;
+        this.rates = rates;
+        attempts = new Attempts(shard, context.limits(), context.loop().random().nextLong());
+        backlog = new Backlog(context.clock(), shard, replicas::lacksANearSite);
+        sessionOrderQueue = new SessionOrderQueue(attempts::find);
     }
 
     void send(Attempt attempt, ReplicaLink to, int epoch) {
@@ -30,7 +30,7 @@ public final class Dispatch {
     }
 
     void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
-        table.renumber(attempt);
+        attempts.renumber(attempt);
         if (epoch == Attempt.LOOKUP) {
             lookups.onSent(attempt, nowNs);
         } else {
@@ -44,18 +44,17 @@ public final class Dispatch {
     }
 
     void enqueue(Attempt attempt, boolean held) {
-        table.renumber(attempt);
+        attempts.renumber(attempt);
         lookups.onEnded(attempt);
         attempt.state = Attempt.State.QUEUED;
         backlog.add(attempt, held);
     }
 
     void forget(Attempt attempt) {
-        context.rates().endLoan(attempt, false);
+        rates.endLoan(attempt, false);
         lookups.onEnded(attempt);
         backlog.remove(attempt);
-        table.remove(attempt);
-        attempt.naming = null;
+        attempts.remove(attempt);
     }
 
     boolean hasRoomToLookUp(Attempt attempt, ReplicaLink link) {

@@ -1,36 +1,48 @@
 package halyard.gateway.orders;
 
+import halyard.gateway.uplink.Submission;
 import java.util.ArrayDeque;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Attempts of one kind that wait for credit. Firms take turns, and each firm's sessions take its turns in order. */
-final class Lane {
+final class Lane<T extends Lane.Entry> {
+    /** What a lane needs of an attempt. */
+    static class Entry extends Submission {
+        /** On the loop's own clock. */
+        long receivedNs;
+
+        @Nullable
+        Line line;
+
+        private @Nullable Entry ahead;
+        private @Nullable Entry behind;
+    }
+
     /** Takes an attempt that has left the lane. */
-    interface Exit {
-        void take(Attempt attempt);
+    interface Exit<T> {
+        void take(T attempt);
     }
 
     private static final int ATTEMPTS_A_TURN = 16;
 
     /** One session's attempts, oldest first. */
     static final class Line {
-        private final Lane lane;
+        private final Lane<?> lane;
         private final Firm firm;
-        private @Nullable Attempt first;
-        private @Nullable Attempt last;
+        private @Nullable Entry first;
+        private @Nullable Entry last;
         private int size;
         private boolean hasTurn;
 
-        private Line(Lane lane, Firm firm) {
+        private Line(Lane<?> lane, Firm firm) {
             this.lane = lane;
             this.firm = firm;
         }
 
-        @Nullable
-        Attempt first() {
-            return first;
+        boolean isEmpty() {
+            return first == null;
         }
 
         /** About how many attempts of the lane would go before one that was added now. */
@@ -38,7 +50,7 @@ final class Lane {
             return Math.min(lane.size, (long) size * firm.turns.size() * lane.turns.size());
         }
 
-        void add(Attempt attempt) {
+        void add(Entry attempt) {
             size++;
             attempt.line = this;
             attempt.ahead = last;
@@ -52,7 +64,7 @@ final class Lane {
             lane.onAdded(this);
         }
 
-        void remove(Attempt attempt) {
+        void remove(Entry attempt) {
             if (attempt.ahead == null) {
                 first = attempt.behind;
             } else {
@@ -73,10 +85,20 @@ final class Lane {
         final ArrayDeque<Line> turns = new ArrayDeque<>();
     }
 
+    private final Class<T> type;
     private final Int2ObjectHashMap<Firm> firms = new Int2ObjectHashMap<>();
     private final ArrayDeque<Firm> turns = new ArrayDeque<>();
     private int size;
     private int linesWithTurns;
+
+    Lane(Class<T> type) {
+        this.type = type;
+    }
+
+    @Nullable
+    T firstOf(Line line) {
+        return type.cast(line.first);
+    }
 
     Line newLine(int firm) {
         return new Line(this, firms.computeIfAbsent(firm, (int absent) -> new Firm()));
@@ -87,13 +109,16 @@ final class Lane {
     }
 
     /** Offers up to {@code credit} attempts to the exit, which must remove each. It passes over lines that can't go, and returns how many went. */
-    int serve(int credit, Predicate<Attempt> mayGo, Exit exit) {
+    int serve(int credit, Predicate<T> mayGo, Exit<T> exit) {
         int left = credit;
         for (int idle = 0; left > 0 && size > 0 && idle < linesWithTurns; ) {
             Line line = turns.getFirst().turns.getFirst();
             int before = left;
-            while (left > 0 && before - left < ATTEMPTS_A_TURN && line.first != null && mayGo.test(line.first)) {
-                exit.take(line.first);
+            while (left > 0
+                    && before - left < ATTEMPTS_A_TURN
+                    && line.first != null
+                    && mayGo.test(type.cast(line.first))) {
+                exit.take(type.cast(line.first));
                 left--;
             }
             idle = left < before || line.first == null ? 0 : idle + 1;
@@ -103,15 +128,15 @@ final class Lane {
     }
 
     /** Offers the exit each attempt that came before a time, in the lines whose first passes the test. It may remove them. */
-    void forEachBefore(long timeNs, Predicate<Attempt> test, Exit exit) {
+    void forEachBefore(long timeNs, Predicate<T> test, Exit<T> exit) {
         for (int firm = turns.size(); firm > 0; firm--) {
             ArrayDeque<Line> lines = turns.getFirst().turns;
             for (int line = lines.size(); line > 0; line--) {
-                Attempt first = lines.getFirst().first;
-                for (Attempt attempt = first != null && test.test(first) ? first : null, next;
+                T first = firstOf(lines.getFirst());
+                for (T attempt = first != null && test.test(first) ? first : null, next;
                         attempt != null && attempt.receivedNs < timeNs;
                         attempt = next) {
-                    next = attempt.behind;
+                    next = type.cast(((Entry) attempt).behind);
                     exit.take(attempt);
                 }
                 lines.addLast(lines.removeFirst());

@@ -1,7 +1,6 @@
 package halyard.gateway.orders;
 
 import halyard.events.EventReader;
-import halyard.gateway.session.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -9,7 +8,7 @@ import halyard.orders.RejectCause;
 
 /** Hears what a client ID was first used for. One call comes, within 1.5 s. It must not call back into the session. */
 public interface Lookup {
-    /** What to {@linkplain Session#lookUp look up} for an ID in an action's account and instrument. */
+    /** What to look up for an ID in an action's account and instrument. */
     static Action probe(Action scope, ClientId id) {
         var probe = new Action();
         probe.kind = ActionKind.CANCEL;
@@ -20,9 +19,9 @@ public interface Lookup {
         return probe;
     }
 
-    /** Runs a step, from inside the core, if the action's own ID turns out to have been sequenced. */
-    static void ifUsed(Session session, Action action, Runnable step) {
-        session.lookUp(probe(action, action.clientId), new Lookup() {
+    /** Runs a step, from inside the core, if the ID turns out to have been sequenced. */
+    static Lookup ifFound(Runnable step) {
+        return new Lookup() {
             @Override
             public void onFound(EventReader event) {
                 step.run();
@@ -33,7 +32,7 @@ public interface Lookup {
 
             @Override
             public void onFailed(RejectCause cause) {}
-        });
+        };
     }
 
     /** The event is valid only during the call. */

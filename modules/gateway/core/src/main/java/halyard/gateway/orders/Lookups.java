@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * are resubmissions. Their numbers are negative, which tells their answers from those for the {@link Router}.
  * Cancels may wait for them, so a firm may have only as many as places are still free.
  */
-public final class Lookups {
+final class Lookups {
 
     private record Asked(Attempt attempt, Lookup listener, ReplicaLink link, int generation) {}
 
@@ -28,21 +28,21 @@ public final class Lookups {
     private final Int2IntCounterMap askedByFirm = new Int2IntCounterMap(0);
     private long lastNumber = -1;
 
-    public Lookups(Context context, Replicas replicas) {
+    Lookups(Context context, Replicas replicas) {
         this.context = context;
         this.replicas = replicas;
     }
 
-    public static boolean owns(long number) {
+    static boolean owns(long number) {
         return number < 0;
     }
 
     /** Any replica may answer a hit, and the nearest is quickest. Only the primary's miss counts. */
-    public void find(Action action, Lookup listener) {
+    void find(Action action, Lookup listener) {
         ask(attemptAt(action), listener, replicas.index());
     }
 
-    public void onRepeat(long number, RepeatedGroup group) {
+    void onRepeat(long number, RepeatedGroup group) {
         Asked answered = take(number);
         if (answered != null) {
             answered.listener.onFound(group.first());
@@ -50,7 +50,7 @@ public final class Lookups {
     }
 
     /** A replica answers a lookup that misses with {@code NO_PRIMARY}. */
-    public void onReject(long number, RejectCause cause) {
+    void onReject(long number, RejectCause cause) {
         Asked answered = take(number);
         if (answered == null) {
             return;
@@ -64,7 +64,7 @@ public final class Lookups {
         }
     }
 
-    public void work() {
+    void work() {
         if (!asked.isEmpty()) {
             asked.values().removeIf(this::failsNow);
         }

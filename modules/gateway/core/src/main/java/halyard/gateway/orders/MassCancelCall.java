@@ -1,6 +1,5 @@
 package halyard.gateway.orders;
 
-import halyard.gateway.session.Session;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
@@ -11,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request for a mass cancel. It gathers the answers of the shards that it concerns, and gives exactly one. */
-public final class MassCancelCall {
-    final Session session;
+final class MassCancelCall {
+    final Sender sender;
     final MassCancel cancel;
     /** Its connection's, when it came. */
     final long generation;
@@ -29,14 +28,14 @@ public final class MassCancelCall {
     private boolean over;
     private boolean rejected;
 
-    public MassCancelCall(Session session, long request, MassCancel cancel, int shardCount, long answerByNs) {
-        this.session = session;
+    MassCancelCall(Sender sender, long request, MassCancel cancel, int shardCount, long answerByNs) {
+        this.sender = sender;
         this.request = request;
         this.cancel = cancel;
-        generation = session.tenure.generation();
+        generation = sender.generation;
         this.shardCount = shardCount;
         this.answerByNs = answerByNs;
-        session.pendingMassCancels++;
+        sender.pendingMassCancels++;
     }
 
     void onSwept(MassCancelResult.Shard result, boolean repeated) {
@@ -44,7 +43,7 @@ public final class MassCancelCall {
         repeat &= repeated;
         if (results.size() == shardCount && end()) {
             results.sort(Comparator.comparingInt(MassCancelResult.Shard::shard));
-            session.client.onMassCancelled(request, new MassCancelResult(results, repeat));
+            sender.listener.onMassCancelled(request, new MassCancelResult(results, repeat));
         }
     }
 
@@ -60,9 +59,9 @@ public final class MassCancelCall {
         }
         if (unrefuted == 0 && results.isEmpty()) {
             rejected = true;
-            session.reject(request, cause, trySite);
+            sender.reject(request, cause, trySite);
         } else {
-            session.unknown(request);
+            sender.unknown(request);
         }
     }
 
@@ -72,7 +71,7 @@ public final class MassCancelCall {
             return false;
         }
         over = true;
-        session.pendingMassCancels--;
-        return session.isOpen();
+        sender.pendingMassCancels--;
+        return sender.isOpen();
     }
 }

@@ -4,8 +4,6 @@ import halyard.events.EventReader;
 import halyard.gateway.base.Context;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.reports.Streams;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.Replicas;
 import halyard.orders.Action;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * because its ID is sequenced only once. It goes on if its session closes, as a client may cancel all and leave. It keeps
  * its place: the primary refuses what follows it if it refuses it, and the {@link SessionOrderQueue} keep the rest until it is sent again.
  */
-public final class MassCancels {
+final class MassCancels {
 
     private static final long RETRY_NS = 20_000_000;
     private static final int MAX_PENDING = 4096;
@@ -56,7 +54,7 @@ public final class MassCancels {
 
         Part(MassCancelCall call) {
             this.call = call;
-            call.cancel.toStandIn(call.session.key, standIn);
+            call.cancel.toStandIn(call.sender.key, standIn);
         }
 
         @Override
@@ -65,8 +63,8 @@ public final class MassCancels {
         }
 
         @Override
-        public Session session() {
-            return call.session;
+        public Sender sender() {
+            return call.sender;
         }
 
         @Override
@@ -99,32 +97,30 @@ public final class MassCancels {
     private long lastNumber = FIRST_NUMBER;
     private long nextLookNs;
 
-    public MassCancels(Context context, Shard owner) {
+    MassCancels(Context context, ShardRules rules, SessionOrderQueue sessionOrderQueue, Router router) {
         this.context = context;
-
-        shard = owner.index;
-        replicas = owner.replicas;
-        router = owner.router;
-        rules = owner.rules;
-        sessionOrderQueue = owner.sessionOrderQueue;
+        this.rules = rules;
+        this.sessionOrderQueue = sessionOrderQueue;
+        this.router = router;
+        shard = rules.index;
+        replicas = rules.replicas;
     }
 
-    public static boolean owns(long number) {
+    static boolean owns(long number) {
         return number < FIRST_NUMBER / 2;
     }
 
     /** A firm may have only as many as are still free. */
-    public boolean admits(Session session) {
+    boolean admits(Sender sender) {
         int free = MAX_PENDING - parts.size();
-        return session.pendingMassCancels < MAX_OF_A_SESSION
-                && (parts.size() < free || countOf(session.firmId()) < free);
+        return sender.pendingMassCancels < MAX_OF_A_SESSION && (parts.size() < free || countOf(sender.firmId()) < free);
     }
 
     private long countOf(int firm) {
-        return parts.stream().filter(part -> part.session().firmId() == firm).count();
+        return parts.stream().filter(part -> part.sender().firmId() == firm).count();
     }
 
-    public void submit(MassCancelCall call) {
+    void submit(MassCancelCall call) {
         var part = new Part(call);
         parts.add(part);
         if (isNamed(part)) {
@@ -133,7 +129,7 @@ public final class MassCancels {
         send(part);
     }
 
-    public void onReject(long number) {
+    void onReject(long number) {
         Part part = sent.remove(number);
         if (part != null) {
             part.count(part.epoch == Attempt.LOOKUP ? 0 : -1);
@@ -143,17 +139,17 @@ public final class MassCancels {
         }
     }
 
-    public void onHolder(int session, long generation) {
+    void onHolder(int session, long generation) {
         for (Part part : parts) {
             long own = part.call.generation;
-            if (part.session().key == session && own != Generation.NONE && own < generation && !part.started) {
+            if (part.sender().key == session && own != Generation.NONE && own < generation && !part.started) {
                 part.passed = true;
                 sessionOrderQueue.remove(part);
             }
         }
     }
 
-    public void onRepeat(long number, EventReader event) {
+    void onRepeat(long number, EventReader event) {
         Part part = sent.get(number);
         Control.Swept swept = event.endedMassCancel();
         if (part != null && swept != null && part.isFor(event.action)) {
@@ -163,7 +159,7 @@ public final class MassCancels {
     }
 
     /** Hears each control of the live stream. */
-    public void onEvent(EventReader event) {
+    void onEvent(EventReader event) {
         if (event.control instanceof Control.StartMassCancel start) {
             onStart(start, event.position);
         }
@@ -181,7 +177,7 @@ public final class MassCancels {
     }
 
     /** Returns how long it can wait for its next turn. */
-    public long work() {
+    long work() {
         if (parts.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -198,18 +194,18 @@ public final class MassCancels {
         for (Part part : parts) {
             if (part.isFor(startedStandIn)) {
                 part.started = true;
-                part.session().reports.recipient.onOwnRequest(shard, part.turn, position);
+                part.sender().reports().recipient.onOwnRequest(shard, part.turn, position);
                 sessionOrderQueue.remove(part);
             }
         }
     }
 
     private static boolean isNamed(Part part) {
-        return SessionKey.number(part.call.session.key) != 0;
+        return SessionKey.number(part.call.sender.key) != 0;
     }
 
     private boolean isDisowned(Part part) {
-        return !part.started && part.session().access.disowns(shard, part.turn);
+        return !part.started && part.sender().disowns(shard, part.turn);
     }
 
     private boolean endsNow(Part part) {
@@ -236,7 +232,7 @@ public final class MassCancels {
                 || (to.equals(part.link) && to.generation == part.generation && epoch == part.epoch)
                 || context.clock().nowNs() < part.notBeforeNs
                 || to.requests.backlog() > 2L * context.settings().replicaBacklogBytes()
-                || (primary != null && !part.session().permissions.areKnownTo(rules))
+                || (primary != null && !part.sender().hasAccountsKnownTo(rules))
                 || isDisowned(part)
                 || part.call.isRejected()) {
             return;
@@ -252,19 +248,19 @@ public final class MassCancels {
         part.epoch = epoch;
         part.count(primary != null ? 1 : 0);
         sent.put(part.number, part);
-        boolean follows = !takesPlace || sessionOrderQueue.followsMassCancel(part.session().key, part.turn);
+        boolean follows = !takesPlace || sessionOrderQueue.followsMassCancel(part.sender().key, part.turn);
         long generation = takesPlace ? part.call.generation : Generation.NONE;
-        to.requests.massCancel(part.number, epoch, part.call.session.key, part.call.cancel, generation, follows);
+        to.requests.massCancel(part.number, epoch, part.call.sender.key, part.call.cancel, generation, follows);
     }
 
     /** Returns whether it would now be sequenced in its place. Later ones that followed a refused sending must come back first. */
     private boolean clearWay(Part part) {
         boolean clear = !part.passed
                 && !router.awaitsSuccessor()
-                && !sessionOrderQueue.blocks(part.session().key, part.turn)
+                && !sessionOrderQueue.blocks(part.sender().key, part.turn)
                 && !sessionOrderQueue.hasLaterOnItsWay(part);
         if (clear) {
-            router.clearWayFor(part.session(), part.turn);
+            router.clearWayFor(part.sender(), part.turn);
         }
         return clear;
     }

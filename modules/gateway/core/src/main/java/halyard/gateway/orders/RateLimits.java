@@ -1,6 +1,7 @@
 package halyard.gateway.orders;
 
 import halyard.gateway.base.SharedLimits;
+import halyard.gateway.directory.ShardRules;
 import halyard.runtime.Loop;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -10,7 +11,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * Holds each session of a limited firm to its rate, over all shards and protocols. A new connection gets no new allowance.
  * What a resubmission takes is a loan, until its answer shows whether it was a repeat.
  */
-public final class RateLimits {
+final class RateLimits {
     private static final long BURST_NS = 1_000_000_000;
 
     private static final class Allowance {
@@ -31,13 +32,23 @@ public final class RateLimits {
     /** Spares each order the boxing of its key. */
     private final Int2ObjectHashMap<Allowance> known = new Int2ObjectHashMap<>();
 
-    public RateLimits(Loop loop, SharedLimits limits) {
+    RateLimits(Loop loop, SharedLimits limits) {
         this.loop = loop;
         shared = session -> new Allowance(limits.allowanceOf(session));
     }
 
+    /** Counts a new order against the session's limit. If it doesn't pass, the session knows how long to wait. */
+    boolean passes(Sender sender, ShardRules rules) {
+        int perSecond = rules.rateOf(sender.firmId());
+        if (perSecond == 0) {
+            return true;
+        }
+        sender.rateWaitMs = take(sender.key, perSecond);
+        return sender.rateWaitMs == 0;
+    }
+
     /** Takes one order from the allowance and returns 0, or returns the milliseconds until there is one. */
-    public int take(int session, int perSecond) {
+    private int take(int session, int perSecond) {
         Allowance allowance = known.computeIfAbsent(session, shared);
         allowance.costNs = BURST_NS / perSecond;
         long nowNs = loop.recentNanoTime();

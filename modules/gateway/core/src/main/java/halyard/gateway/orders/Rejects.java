@@ -1,7 +1,6 @@
 package halyard.gateway.orders;
 
 import halyard.gateway.base.Context;
-import halyard.gateway.session.Session;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.Replicas;
 import halyard.orders.Action;
@@ -60,11 +59,11 @@ final class Rejects {
         dispatch.forget(attempt);
     }
 
-    void reject(Session session, long request, Action action, RejectCause cause) {
+    void reject(Sender sender, long request, Action action, RejectCause cause) {
         if (cause == RejectCause.OVERLOAD && !action.kind.isUrgent()) {
-            session.shed(request);
+            sender.shed(request);
         } else {
-            session.reject(request, cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
+            sender.reject(request, cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
         }
     }
 

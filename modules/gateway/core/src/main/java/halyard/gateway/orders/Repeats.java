@@ -5,7 +5,6 @@ import halyard.events.EventReader;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.reports.Reader;
 import halyard.gateway.reports.Streams;
-import halyard.gateway.session.Session;
 import halyard.gateway.uplink.GroupReader;
 import halyard.gateway.uplink.RepeatedGroup;
 import halyard.orders.Action;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>What is turned away here was sequenced, so it is answered as unknown. A reject could be taken to mean that it
  * never was.
  */
-public final class Repeats {
+final class Repeats {
     private static final int EVENTS_A_TURN = 1024;
     /** Of one firm. The repeat that passes it is still taken, however long. */
     private static final long MAX_WAITING_BYTES = 16 << 20;
@@ -52,14 +51,14 @@ public final class Repeats {
 
     /** One session's repeats. */
     private static final class Line {
-        final Session session;
+        final Sender sender;
         final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
 
         @Nullable
         RepeatedGroup begun;
 
-        Line(Session session) {
-            this.session = session;
+        Line(Sender sender) {
+            this.sender = sender;
         }
 
         boolean isEmpty() {
@@ -81,17 +80,23 @@ public final class Repeats {
     private final AwakeClock clock;
     private final Int2ObjectHashMap<Firm> firms = new Int2ObjectHashMap<>();
     private final List<Firm> busy = new ArrayList<>();
-    private final Map<Session, Line> lines = new HashMap<>();
+    private final Map<Sender, Line> lines = new HashMap<>();
     private long turn;
+    private boolean knowsLongActions;
 
-    public Repeats(AwakeClock clock) {
+    Repeats(AwakeClock clock) {
         this.clock = clock;
     }
 
-    /** False if the action is known to have a long repeat, and the firm has lately asked for too many. */
-    public boolean mayAskFor(int firmId, Action action) {
+    /** Whether the action is known to have a long repeat. */
+    boolean isLong(int firmId, Action action) {
+        return knowsLongActions && fillsOf(firms.get(firmId), action) > 0;
+    }
+
+    /** False if it {@link #isLong}, and the firm has lately asked for too many. */
+    boolean mayAskFor(int firmId, Action action) {
         Firm firm = firms.get(firmId);
-        long fills = firm == null || firm.longActions.isEmpty() ? 0 : firm.longActions.get(hashOf(action));
+        long fills = fillsOf(firm, action);
         if (firm == null || fills == 0) {
             return true;
         }
@@ -102,36 +107,37 @@ public final class Repeats {
         return true;
     }
 
-    public void send(Attempt attempt, RepeatedGroup group, Reader reports) {
-        Session session = attempt.owner();
+    void send(Attempt attempt, RepeatedGroup group, Reader reports) {
+        Sender sender = attempt.owner();
         if (attempt.action.isQuote() != group.first().action.isQuote()) {
             // The answer to one would be misread as the other's.
-            session.client.onInvalid(
+            sender.listener.onInvalid(
                     attempt.request,
                     (attempt.action.isQuote() ? "an order or amendment" : "a quote") + " has had this ID");
             return;
         }
         group.request = attempt.request;
-        Firm firm = firms.computeIfAbsent(session.firmId(), (int absent) -> new Firm());
+        Firm firm = firms.computeIfAbsent(sender.firmId(), (int absent) -> new Firm());
         int fills = group.laterEvents();
         if (fills > EVENTS_A_TURN) {
             if (firm.longActions.size() >= MAX_LONG_ACTIONS) {
                 firm.longActions.clear();
             }
+            knowsLongActions = true;
             firm.longActions.put(hashOf(attempt.action), fills);
         }
         refill(firm);
-        if (fills <= firm.eventsLeft && !lines.containsKey(session)) {
+        if (fills <= firm.eventsLeft && !lines.containsKey(sender)) {
             firm.eventsLeft -= fills;
             group.rewind();
-            while (sendNext(group, session)) {
+            while (sendNext(group, sender)) {
                 // It goes whole.
             }
         } else if (firm.waitingBytes > MAX_WAITING_BYTES) {
-            session.unknown(attempt.request);
+            sender.unknown(attempt.request);
         } else {
             boolean isReportDue = group.isOriginal && reports.reportNumber < group.first().reportNumber;
-            lineOf(session, firm)
+            lineOf(sender, firm)
                     .waiting
                     .add(new Waiting(attempt.request, attempt.answerByNs, group.copy(), isReportDue ? reports : null));
             firm.waitingBytes += sizeOf(group);
@@ -139,7 +145,7 @@ public final class Repeats {
     }
 
     /** Ends a turn, and returns how long it can wait for the next. */
-    public long work() {
+    long work() {
         long waitNs = Long.MAX_VALUE;
         for (int i = busy.size() - 1; i >= 0; i--) {
             Firm firm = busy.get(i);
@@ -154,17 +160,17 @@ public final class Repeats {
         return waitNs;
     }
 
-    public void clear() {
+    void clear() {
         firms.clear();
         busy.clear();
         lines.clear();
     }
 
-    private Line lineOf(Session session, Firm firm) {
-        Line line = lines.get(session);
+    private Line lineOf(Sender sender, Firm firm) {
+        Line line = lines.get(sender);
         if (line == null) {
-            line = new Line(session);
-            lines.put(session, line);
+            line = new Line(sender);
+            lines.put(sender, line);
             if (firm.turns.isEmpty()) {
                 busy.add(firm);
             }
@@ -184,7 +190,7 @@ public final class Repeats {
                 lastServed = line;
             }
             if (line.isEmpty()) {
-                lines.remove(line.session);
+                lines.remove(line.sender);
             } else {
                 firm.turns.add(line);
             }
@@ -195,12 +201,12 @@ public final class Repeats {
     }
 
     private void dropOverdue(Line line, Firm firm) {
-        boolean gone = !line.session.isOpen();
+        boolean gone = !line.sender.isOpen();
         while (!line.waiting.isEmpty() && (gone || clock.busyNs() > line.waiting.element().answerByNs)) {
             Waiting overdue = line.waiting.remove();
             firm.waitingBytes -= sizeOf(overdue.group);
-            if (!(overdue.isPassedByItsReport() && line.session.client.takesAnyReportForAnAnswer())) {
-                line.session.unknown(overdue.request);
+            if (!(overdue.isPassedByItsReport() && line.sender.listener.takesAnyReportForAnAnswer())) {
+                line.sender.unknown(overdue.request);
             }
         }
         if (gone && line.begun != null) {
@@ -212,12 +218,12 @@ public final class Repeats {
     /** Returns whether it sent any. */
     private static boolean sendSome(Line line, Firm firm) {
         int before = firm.eventsLeft;
-        for (; firm.eventsLeft > 0 && !line.isEmpty() && !line.session.outflow.isBackedUp(); firm.eventsLeft--) {
+        for (; firm.eventsLeft > 0 && !line.isEmpty() && !line.sender.outflow.isBackedUp(); firm.eventsLeft--) {
             if (line.begun == null) {
                 line.begun = line.waiting.remove().group;
                 line.begun.rewind();
             }
-            if (!sendNext(line.begun, line.session)) {
+            if (!sendNext(line.begun, line.sender)) {
                 firm.waitingBytes -= sizeOf(line.begun);
                 line.begun = null;
             }
@@ -226,17 +232,17 @@ public final class Repeats {
     }
 
     /** Returns whether more events follow. */
-    private static boolean sendNext(RepeatedGroup group, Session session) {
+    private static boolean sendNext(RepeatedGroup group, Sender sender) {
         GroupReader reader = group.next();
         EventReader event = reader.event;
         if (event.kind == EventKind.ACTION && event.stepKind == StepKind.OFFER) {
-            session.client.onAck(event, true);
+            sender.listener.onAck(event, true);
         } else if (event.kind == EventKind.ACTION && group.isOriginal) {
-            session.client.onOriginalAck(group.request, event);
+            sender.listener.onOriginalAck(group.request, event);
         } else if (event.kind == EventKind.ACTION) {
-            session.client.onRepeat(group.request, event);
+            sender.listener.onRepeat(group.request, event);
         } else if (event.kind == EventKind.FILL) {
-            session.client.onFill(event, reader.taker(), true);
+            sender.listener.onFill(event, reader.taker(), true);
         }
         return group.hasMore();
     }
@@ -246,6 +252,10 @@ public final class Repeats {
             firm.turn = turn;
             firm.eventsLeft = EVENTS_A_TURN;
         }
+    }
+
+    private static long fillsOf(@Nullable Firm firm, Action action) {
+        return firm == null || firm.longActions.isEmpty() ? 0 : firm.longActions.get(hashOf(action));
     }
 
     /** The seed need be no secret: a firm can only make its own few entries collide. */

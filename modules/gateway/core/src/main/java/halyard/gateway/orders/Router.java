@@ -2,16 +2,11 @@ package halyard.gateway.orders;
 
 import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
-import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.ShardRules;
-import halyard.gateway.session.Session;
-import halyard.gateway.session.Shard;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.Replicas;
-import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
-import halyard.shardprotocol.Naming;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,29 +16,28 @@ import org.jspecify.annotations.Nullable;
  * Decides when a shard's attempts go to a primary, through overload and takeovers. Each gets exactly one answer, from the
  * {@link Acks} or the {@link Rejects}, by its deadline. It says "not sequenced" only when that is certain.
  */
-public final class Router {
+final class Router {
 
     /** As long as the primary lets an order wait aside. */
     private static final long LINE_LIMIT_NS = 400_000_000;
 
-    private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
-
-    public final QuoteDates quoteDates;
+    final QuoteDates quoteDates;
+    final Rejects rejects;
 
     private final Context context;
     private final int shard;
     private final Replicas replicas;
     private final Dispatch dispatch;
-    private final Rejects rejects;
-    private final AttemptTable table;
+
+    private final Attempts attempts;
     private final ShardRules rules;
     private final Backlog backlog;
     private final Handover handover;
     private final SessionOrderQueue sessionOrderQueue;
     private final Consumer<Attempt> giveUp;
     private final Predicate<Attempt> leavesLine = this::leavesLine;
-    private final Lane.Exit sendWaiting = this::sendWaiting;
-    private final Lane.Exit shedOrder = this::shedOrder;
+    private final Lane.Exit<Attempt> sendWaiting = this::sendWaiting;
+    private final Lane.Exit<Attempt> shedOrder = this::shedOrder;
 
     private int newestEpoch;
     private int primaryGeneration;
@@ -52,74 +46,24 @@ public final class Router {
     private @Nullable ReplicaLink lastIndex;
     private int lastIndexGeneration;
 
-    public Router(Context context, Shard parts, Dispatch dispatch) {
+    Router(Context context, ShardRules rules, Dispatch dispatch, QuoteDates quoteDates) {
         this.context = context;
-        shard = parts.index;
-        rules = parts.rules;
-        replicas = parts.replicas;
-        sessionOrderQueue = parts.sessionOrderQueue;
+        this.rules = rules;
         this.dispatch = dispatch;
-        table = dispatch.table;
+        this.quoteDates = quoteDates;
+        shard = rules.index;
+        replicas = rules.replicas;
+        attempts = dispatch.attempts;
         backlog = dispatch.backlog;
+        sessionOrderQueue = dispatch.sessionOrderQueue;
         rejects = new Rejects(context, replicas, dispatch);
         giveUp = rejects::giveUp;
         handover = new Handover(context.clock());
-        quoteDates = new QuoteDates(parts::streamPosition);
     }
 
-    /** Takes an action that its session has admitted. */
-    public void submit(
-            Session session,
-            long request,
-            Action action,
-            boolean resubmission,
-            Deadline deadline,
-            @Nullable Naming naming) {
-        long nowNs = context.loop().recentNanoTime();
-        long expiresNs = deadline.expiryOf(action.kind);
-        boolean urgent = action.kind.isUrgent();
-        boolean withinRate = urgent || passesRateLimit(session);
-        long awaitedLoans = withinRate ? 0 : context.rates().loansToAwait(session.key);
-        RejectCause bar = session.tenure.barTo(action.kind);
-        boolean admitted = bar == null
-                && (withinRate || awaitedLoans > 0)
-                && isInTime(session, action, expiresNs - nowNs)
-                && table.admits(session, urgent);
-        if (!(admitted || (resubmission && table.admitsLookup(session)))
-                || (resubmission && table.hasAttemptsAt(action, MAX_ATTEMPTS_AT_ONE_ACTION))) {
-            rejects.reject(
-                    session,
-                    request,
-                    action,
-                    bar != null ? bar : withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
-            return;
-        }
-        Attempt attempt = table.add(session, action);
-        if (resubmission) {
-            table.hashAll(); // Its first attempt's event may then answer it, even if no replica will.
-        }
-        attempt.request = request;
-        attempt.naming = naming;
-        attempt.resubmission = resubmission;
-        attempt.graceMs = session.tenure.graceMs();
-        attempt.hasLoan =
-                resubmission && withinRate && !urgent && context.rates().lend(session.key);
-        attempt.awaitedLoans = awaitedLoans;
-        attempt.doubtfulEpoch = 0;
-        attempt.arrivedNs = context.clock().busyNs();
-        attempt.answerByNs = context.answerByNs(deadline);
-        attempt.receivedNs = nowNs;
-        attempt.expiresNs = expiresNs;
-        attempt.generation = session.tenure.generation();
-        attempt.keepsGuard = !session.tenure.isConnection();
-        attempt.turn = sessionOrderQueue.nextTurn();
-        quoteDates.date(attempt);
-
-        if (!admitted) {
-            rejects.turnAway(attempt, bar != null ? bar : withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
-        } else if (!withinRate) {
-            awaitLoans(attempt);
-        } else if (!route(attempt, nowNs)) {
+    /** Takes an attempt that has been admitted. */
+    void take(Attempt attempt, long nowNs) {
+        if (!route(attempt, nowNs)) {
             hold(attempt);
         }
     }
@@ -130,11 +74,11 @@ public final class Router {
     }
 
     /** A mass cancel may pass nothing of its own session's. What waits is rejected if it adds risk, and else sent. */
-    void clearWayFor(Session session, long turn) {
-        session.onPassing(shard, turn);
-        for (Attempt attempt = backlog.firstOf(session);
+    void clearWayFor(Sender sender, long turn) {
+        sender.onPassing(shard, turn);
+        for (Attempt attempt = backlog.firstOf(sender);
                 attempt != null && replicas.primary() != null;
-                attempt = backlog.firstOf(session)) {
+                attempt = backlog.firstOf(sender)) {
             if (attempt.action.kind.isUrgent()) {
                 sendWaiting(attempt);
             } else {
@@ -143,8 +87,8 @@ public final class Router {
         }
     }
 
-    public void onReject(ReplicaLink from, long number, RejectCause cause) {
-        Attempt attempt = table.find(number);
+    void onReject(ReplicaLink from, long number, RejectCause cause) {
+        Attempt attempt = attempts.find(number);
         if (attempt == null) {
             return;
         }
@@ -166,29 +110,26 @@ public final class Router {
         serveBacklog();
     }
 
-    public void onUndecided(long number) {
-        Attempt attempt = table.find(number);
+    void onUndecided(long number) {
+        Attempt attempt = attempts.find(number);
         if (attempt != null && (attempt.state == Attempt.State.SENT || attempt.state == Attempt.State.LOOKING_UP)) {
             rejects.giveUp(attempt);
         }
     }
 
-    public void onAmbiguous(long number) {
-        Attempt attempt = table.find(number);
+    void onAmbiguous(long number) {
+        Attempt attempt = attempts.find(number);
         if (attempt != null && attempt.doubtfulEpoch != 0) {
             awaitFirstSending(attempt);
         } else if (attempt != null) {
-            if (attempt.owner().isOpen()) {
-                attempt.owner().client.onInvalid(attempt.request, Caller.AMBIGUOUS);
-            }
+            attempt.owner().invalid(attempt.request, Caller.AMBIGUOUS);
             dispatch.forget(attempt);
         }
     }
 
-    /** The stream, read without a gap, has left earlier epochs behind. What it didn't show of them is dead. */
-    public void onEpochStart(int epoch) {
-        for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
-            next = attempt.newer;
+    /** What the stream didn't show of earlier epochs is dead. */
+    void onEpochStart(int epoch) {
+        for (Attempt attempt : attempts.inTurn()) {
             attempt.doubtfulEpoch = attempt.doubtfulEpoch < epoch ? 0 : attempt.doubtfulEpoch;
             if (attempt.isSentBefore(epoch)) {
                 if (!attempt.owner().isOpen()) {
@@ -203,14 +144,14 @@ public final class Router {
     }
 
     /** Too late once the successor may have been sent something, which nothing earlier may then follow. */
-    public void onHandover(int endedEpoch) {
+    void onHandover(int endedEpoch) {
         if (endedEpoch == newestEpoch) {
             handover.begin(endedEpoch);
         }
     }
 
     /** Sends what is waiting, as far as there is a primary and credit. Only cancels outlast a primary. */
-    public void serveBacklog() {
+    void serveBacklog() {
         ReplicaLink primary = replicas.primary();
         if (primary == null) {
             rejects.onNoPrimary();
@@ -237,8 +178,8 @@ public final class Router {
     }
 
     /** Returns how long it can wait for its next turn. */
-    public long work() {
-        table.forEachOverdue(context.clock().busyNs(), giveUp);
+    long work() {
+        attempts.forEachOverdue(context.clock().busyNs(), giveUp);
         repeatLostLookups();
         if (handover.isOverdue()) {
             endHandover(false);
@@ -273,8 +214,7 @@ public final class Router {
         }
         lastIndex = index;
         lastIndexGeneration = index.generation;
-        for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
-            next = attempt.newer;
+        for (Attempt attempt : attempts.inTurn()) {
             if (attempt.state == Attempt.State.LOOKING_UP) {
                 rejects.turnAway(attempt, attempt.lookupCause);
             }
@@ -304,7 +244,7 @@ public final class Router {
         if (isBehindUnsent(attempt)) {
             return false;
         }
-        if (attempt.owner().access.disowns(shard, attempt.turn)) {
+        if (attempt.owner().disowns(shard, attempt.turn)) {
             rejects.turnAway(attempt, RejectCause.OVERLOAD);
         } else if (primary.requests.credit(attempt.action.kind.isUrgent(), 1) > 0 && backlog.isClearFor(attempt)) {
             dispatch.send(attempt, primary, primary.epoch, nowNs);
@@ -320,23 +260,13 @@ public final class Router {
                 && sessionOrderQueue.blocks(attempt.action.session, attempt.turn);
     }
 
-    /** Counts a new order against the session's rate limit. If it doesn't pass, the session knows how long to wait. */
-    private boolean passesRateLimit(Session session) {
-        int perSecond = rules.rateOf(session.firmId());
-        if (perSecond == 0) {
-            return true;
-        }
-        session.caller.rateWaitMs = context.rates().take(session.key, perSecond);
-        return session.caller.rateWaitMs == 0;
-    }
-
     private void hold(Attempt attempt) {
         attempt.state = Attempt.State.IN_LINE;
         sessionOrderQueue.add(attempt);
     }
 
     /** Repeats before it may give their allowance back. It is looked up meanwhile, since it needs none if it is one too. */
-    private void awaitLoans(Attempt attempt) {
+    void awaitLoans(Attempt attempt) {
         ReplicaLink primary = replicas.primary();
         if (primary == null || !dispatch.hasRoomToLookUp(attempt, primary)) {
             rejects.turnAway(attempt, RejectCause.RATE_LIMIT);
@@ -358,11 +288,11 @@ public final class Router {
             return true;
         }
         if (attempt.awaitedLoans > 0) {
-            if (attempt.state == Attempt.State.LOOKING_UP || context.rates().mustAwaitLoans(attempt)) {
+            if (attempt.state == Attempt.State.LOOKING_UP || dispatch.rates.mustAwaitLoans(attempt)) {
                 return false;
             }
             attempt.awaitedLoans = 0;
-            if (!passesRateLimit(attempt.owner())) {
+            if (!dispatch.rates.passes(attempt.owner(), rules)) {
                 rejects.reject(attempt, RejectCause.RATE_LIMIT);
                 return true;
             }
@@ -376,24 +306,16 @@ public final class Router {
      * sequenced only once.
      */
     private void resendCancelsSentBefore(int epoch, ReplicaLink primary) {
-        for (Attempt attempt = table.oldest(); attempt != null && dispatch.hasRoom(primary); attempt = attempt.newer) {
-            if (attempt.action.kind == ActionKind.CANCEL
+        for (Attempt attempt : attempts.inTurn()) {
+            if (dispatch.hasRoom(primary)
+                    && attempt.action.kind == ActionKind.CANCEL
                     && attempt.isSentBefore(epoch)
-                    && !attempt.owner().access.disowns(shard, attempt.turn)
+                    && !attempt.owner().disowns(shard, attempt.turn)
                     && attempt.owner().isOpen()) {
                 attempt.doubtfulEpoch = attempt.epoch;
                 dispatch.send(attempt, primary, primary.epoch);
             }
         }
-    }
-
-    private boolean isInTime(Session session, Action action, long lifeNs) {
-        if (action.kind.isUrgent()) {
-            return action.kind == ActionKind.CANCEL || lifeNs > 0;
-        }
-        return lifeNs > 0
-                && (!replicas.isStreamBehind() || table.isQuiet(session))
-                && !backlog.turnsAway(session, action.instrument);
     }
 
     private void sendWaiting(Attempt attempt) {
@@ -404,7 +326,7 @@ public final class Router {
                 || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
                         && attempt.owner().isOpen());
         backlog.remove(attempt);
-        if (attempt.owner().access.disowns(shard, attempt.turn)) {
+        if (attempt.owner().disowns(shard, attempt.turn)) {
             rejects.giveUp(attempt);
             return;
         }
@@ -446,7 +368,7 @@ public final class Router {
     private boolean parks(Attempt attempt) {
         boolean parks = handover.keeps(attempt) && attempt.action.kind != ActionKind.CANCEL && !isPassed(attempt);
         if (parks) {
-            table.renumber(attempt);
+            attempts.renumber(attempt);
             attempt.state = Attempt.State.PARKED;
         }
         return parks;
@@ -454,19 +376,18 @@ public final class Router {
 
     /** The old primary may have turned it away and gone on, without its reject having come. */
     private boolean isPassed(Attempt attempt) {
-        return attempt.turn <= attempt.owner().passingTurns[shard];
+        return attempt.turn <= attempt.owner().on(shard).passingTurn;
     }
 
     private void endHandover(boolean completed) {
-        for (Attempt attempt = handover.isUnderWay() ? table.oldest() : null, next; attempt != null; attempt = next) {
-            next = attempt.newer;
+        for (Attempt attempt : attempts.inTurn()) {
             if (attempt.state == Attempt.State.PARKED && completed && !isPassed(attempt)) {
                 dispatch.enqueue(attempt, false);
             } else if (attempt.state == Attempt.State.PARKED) {
                 rejects.turnAway(attempt, replicas.primary() == null ? rejects.ownCause() : RejectCause.EPOCH_ENDED);
             }
         }
-        if (handover.isUnderWay() && !completed) {
+        if (!completed) {
             handover.onPassingPossible();
         }
         handover.end();

@@ -1,6 +1,5 @@
 package halyard.gateway.orders;
 
-import halyard.gateway.session.Session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -14,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  * here only while an attempt waits, or a mass cancel is not known to be sequenced.
  * All its connections here share that line.
  */
-public final class SessionOrderQueue {
+final class SessionOrderQueue {
     /** A mass cancel that may have to be sent, or sent again. */
     interface MassCancel {
         long turn();
 
-        Session session();
+        Sender sender();
 
         /** Whether the present primary has been sent it, on the present link, and has not refused it. */
         boolean isOnItsWay();
@@ -34,11 +33,15 @@ public final class SessionOrderQueue {
 
     private final Int2ObjectHashMap<Line> lines = new Int2ObjectHashMap<>();
 
-    private LongFunction<@Nullable Attempt> attempts = number -> null;
+    private final LongFunction<@Nullable Attempt> attempts;
     private long lastTurn;
 
-    void findAttemptsWith(LongFunction<@Nullable Attempt> finder) {
-        attempts = finder;
+    SessionOrderQueue(LongFunction<@Nullable Attempt> attempts) {
+        this.attempts = attempts;
+    }
+
+    boolean hasLineOf(int session) {
+        return lineOf(session) != null;
     }
 
     boolean isEmpty() {
@@ -46,7 +49,7 @@ public final class SessionOrderQueue {
     }
 
     /** Numbers actions and mass cancels in the order that they come. */
-    public long nextTurn() {
+    long nextTurn() {
         return ++lastTurn;
     }
 
@@ -56,12 +59,12 @@ public final class SessionOrderQueue {
     }
 
     void add(MassCancel cancel) {
-        open(cancel.session().key).massCancels.add(cancel);
+        open(cancel.sender().key).massCancels.add(cancel);
     }
 
     /** Does nothing if it isn't here. */
     void remove(MassCancel cancel) {
-        Line line = lineOf(cancel.session().key);
+        Line line = lineOf(cancel.sender().key);
         if (line != null) {
             line.massCancels.remove(cancel);
         }
@@ -95,7 +98,7 @@ public final class SessionOrderQueue {
     }
 
     boolean hasLaterOnItsWay(MassCancel cancel) {
-        Line line = lineOf(cancel.session().key);
+        Line line = lineOf(cancel.sender().key);
         return line != null
                 && line.massCancels.stream().anyMatch(other -> other.turn() > cancel.turn() && other.isOnItsWay());
     }

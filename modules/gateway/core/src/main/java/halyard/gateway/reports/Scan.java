@@ -23,8 +23,12 @@ import org.jspecify.annotations.Nullable;
  * catch-up go through this same code.
  */
 public final class Scan {
-    /** Hears each event but an epoch's start, which lies in the buffer from {@code start}, after its reports have gone. */
+    /** Its events lie in the buffer from {@code start}. */
     public interface Observer {
+        /** Hears each step, before its reports go. */
+        default void beforeReports(EventReader event, DirectBuffer buffer, int start) {}
+
+        /** Hears each event but an epoch's start, after its reports have gone. */
         void onEvent(EventReader event, DirectBuffer buffer, int start);
     }
 
@@ -117,6 +121,9 @@ public final class Scan {
         event.wrapBlock(buffer, block);
         for (int start = nextStart(); group.next(); start = nextStart()) {
             if (PublicEvents.isSequenced(event)) {
+                if (event.kind == EventKind.ACTION) {
+                    observer.beforeReports(event, buffer, start);
+                }
                 report();
                 copyToClearing();
                 observer.onEvent(event, buffer, start);

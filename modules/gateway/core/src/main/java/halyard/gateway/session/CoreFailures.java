@@ -1,5 +1,6 @@
 package halyard.gateway.session;
 
+import halyard.gateway.orders.OrderListener;
 import java.util.regex.Pattern;
 
 /** Tells a failure of the core from one of an adapter. */
@@ -16,9 +17,9 @@ final class CoreFailures {
             if (frame.getClassName().equals(GuardedClient.class.getName())) {
                 return false; // It catches, so the core's frames below it go on.
             }
-            // A default method of Client runs as part of its adapter.
+            // A default method of a listener runs as part of its adapter.
             if (CORE_CLASS.matcher(frame.getClassName()).matches()
-                    && !frame.getClassName().equals(Client.class.getName())) {
+                    && !frame.getClassName().equals(OrderListener.class.getName())) {
                 return true;
             }
         }

@@ -4,7 +4,7 @@ import halyard.gateway.base.ByShard;
 import halyard.gateway.base.Context;
 import halyard.gateway.directory.DirectoryCopies;
 import halyard.gateway.feed.SessionFeed;
-import halyard.gateway.orders.Repeats;
+import halyard.gateway.orders.ShardOrders;
 import halyard.gateway.queries.Queries;
 import halyard.gateway.reports.HeldStarts;
 import halyard.gateway.reports.ShardReports;
@@ -18,9 +18,10 @@ record CoreParts(
         DirectoryCopies directory,
         ByShard<Queries> queries,
         ByShard<ShardReports> reports,
+        ByShard<ShardOrders> orders,
         HeldStarts heldStarts,
         SessionFeed.Source feed,
-        Repeats repeats,
+
         Presence presence,
         Barriers barriers,
         SessionTicks ticks) {

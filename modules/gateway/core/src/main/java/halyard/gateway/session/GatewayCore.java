@@ -16,8 +16,7 @@ import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.feed.FeedRounds;
 import halyard.gateway.feed.SessionFeed;
-import halyard.gateway.orders.RateLimits;
-import halyard.gateway.orders.Repeats;
+import halyard.gateway.orders.CoreOrders;
 import halyard.gateway.queries.KeyLeaseRenewals;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.HeldStarts;
@@ -52,7 +51,7 @@ public final class GatewayCore implements Duty {
     public final FeedRounds feeds;
     private final Presence presence;
     private final HeldStarts heldStarts;
-    private final Repeats repeats;
+    private final CoreOrders orders;
     private final SessionTicks ticks;
     private final Barriers barriers;
     private final KeyLeaseRenewals keyLease;
@@ -90,23 +89,15 @@ public final class GatewayCore implements Duty {
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
         instruments = new Instruments(this::announce);
         context = new Context(
-                venue,
-                uplink.site,
-                loop,
-                uplink.attach(loop),
-                settings,
-                clock,
-                meters,
-                new CoreLimits(limits),
-                new RateLimits(loop, limits));
+                venue, uplink.site, loop, uplink.attach(loop), settings, clock, meters, new CoreLimits(limits));
         ticks = new SessionTicks(clock);
         feeds = new FeedRounds(loop);
-        repeats = new Repeats(clock);
+        orders = new CoreOrders(context);
         heldStarts = new HeldStarts(context);
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         presence = new Presence(context.loop(), clock, shards);
-        Arrays.setAll(shards, index -> new Shard(context, index, 0, logins, instruments, news));
+        Arrays.setAll(shards, index -> new Shard(context, index, 0, logins, instruments, orders, news));
         barriers = new Barriers(context, shards);
         keyLease = new KeyLeaseRenewals(logins.lease);
         directory = new DirectoryCopies(context, logins, instruments, byShard(shard -> shard.rules));
@@ -117,9 +108,9 @@ public final class GatewayCore implements Duty {
                 directory,
                 byShard(shard -> shard.queries),
                 reports,
+                byShard(shard -> shard.orders),
                 heldStarts,
                 new SessionFeed.Source(context, directory, reports, heldStarts, feeds),
-                repeats,
                 presence,
                 barriers,
                 ticks);
@@ -243,7 +234,9 @@ public final class GatewayCore implements Duty {
 
     private Session add(Login login, int number, List<Cursor> cursors, Client client) {
         int key = SessionKey.of(login.firm().id(), number);
-        var session = new Session(parts, login, key, cursors, client, this::onClosed, this::onClientFailed);
+        var guarded = new GuardedClient(client);
+        var session = new Session(parts, login, key, cursors, guarded, this::onClosed);
+        guarded.tellFailuresTo(failure -> onClientFailed(session, failure));
         if (number != 0) {
             named.add(session);
         }
@@ -300,7 +293,7 @@ public final class GatewayCore implements Duty {
                 throw damage;
             }
             while (!failed.isEmpty()) {
-                failed.remove().caller.end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
+                failed.remove().end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
             }
             return dueNs;
         } catch (RuntimeException failure) {
@@ -333,7 +326,7 @@ public final class GatewayCore implements Duty {
             }
             waitNs = Math.min(waitNs, shards[i].work());
         }
-        waitNs = Math.min(waitNs, Math.min(barriers.work(), repeats.work()));
+        waitNs = Math.min(waitNs, Math.min(barriers.work(), orders.work()));
         waitNs = Math.min(waitNs, feeds.work(nowNs));
         directory.work();
         if (context.uplink().isFirst) {
@@ -381,7 +374,7 @@ public final class GatewayCore implements Duty {
 
     /** The core is in the middle of its work, so the session ends later in the turn. */
     private void onClientFailed(Session session, RuntimeException failure) {
-        session.caller.set(Caller.FAILED, true);
+        session.set(Caller.FAILED, true);
         if (CoreFailures.passedThroughCore(failure)) {
             damage = failure;
         } else {
@@ -401,10 +394,9 @@ public final class GatewayCore implements Duty {
         for (Session session : List.copyOf(openSessions)) {
             Login now = session.isOpen() ? logins.renew(session.login) : session.login;
             if (now == null) {
-                session.caller.end(EndCause.REVOKED, "the session's key was revoked");
+                session.end(EndCause.REVOKED, "the session's key was revoked");
             } else if (!now.equals(session.login)) {
-                session.caller.end(
-                        EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
+                session.end(EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
             } else {
                 session.access.review(session::nextTurn);
             }
@@ -420,7 +412,7 @@ public final class GatewayCore implements Duty {
         openSessions.clear();
         named.clear();
         claims.clear();
-        repeats.clear();
+        orders.clear();
         feeds.clear();
         context.limits().giveAllBack();
         for (Shard shard : shards) {
@@ -448,7 +440,7 @@ public final class GatewayCore implements Duty {
     private void startAfresh(Shard outdated, String cause) {
         outdated.log("starts afresh in era " + outdated.latestEra() + ", because " + cause + " it");
         String reason = cause + " shard " + outdated.index + "; log on again with the cursors";
-        List.copyOf(openSessions).forEach(session -> session.caller.end(EndCause.OUTDATED, reason));
+        List.copyOf(openSessions).forEach(session -> session.end(EndCause.OUTDATED, reason));
         replace(outdated);
         directory.onNews();
     }
@@ -456,7 +448,8 @@ public final class GatewayCore implements Duty {
     private void replace(Shard outdated) {
         outdated.replicas.close();
         instruments.forget(outdated.rules.definitions);
-        shards[outdated.index] = new Shard(context, outdated.index, outdated.latestEra(), logins, instruments, news);
+        shards[outdated.index] =
+                new Shard(context, outdated.index, outdated.latestEra(), logins, instruments, orders, news);
         startCarryingTrips();
     }
 

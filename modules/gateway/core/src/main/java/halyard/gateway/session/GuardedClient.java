@@ -3,6 +3,7 @@ package halyard.gateway.session;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.Meters;
+import halyard.gateway.orders.IdTexts;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
@@ -27,12 +28,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GuardedClient implements Client {
     private final Client client;
-    private final Consumer<RuntimeException> onFailure;
+    private Consumer<RuntimeException> onFailure = failure -> {
+        throw failure;
+    };
     private boolean failed;
 
-    GuardedClient(Client client, Consumer<RuntimeException> onFailure) {
+    GuardedClient(Client client) {
         this.client = client;
-        this.onFailure = onFailure;
+    }
+
+    /** Call it once its session exists. */
+    void tellFailuresTo(Consumer<RuntimeException> listener) {
+        onFailure = listener;
     }
 
     @Override
@@ -119,10 +126,10 @@ public final class GuardedClient implements Client {
     }
 
     @Override
-    public void onAnswer(long request, EventReader event) {
+    public void onAnswer(long request, EventReader event, IdTexts ids) {
         try {
             if (!failed) {
-                client.onAnswer(request, event);
+                client.onAnswer(request, event, ids);
             }
         } catch (RuntimeException failure) {
             fail(failure);

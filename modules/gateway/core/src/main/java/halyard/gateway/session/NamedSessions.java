@@ -19,7 +19,6 @@ final class NamedSessions {
         if (connections.size() > MAX_CONNECTIONS) {
             connections
                     .get(0)
-                    .caller
                     .end(
                             EndCause.UNAVAILABLE,
                             "the session has over " + MAX_CONNECTIONS + " connections at this gateway");

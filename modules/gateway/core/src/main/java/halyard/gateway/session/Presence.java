@@ -57,20 +57,11 @@ public final class Presence {
         private final Client client;
         private final SessionAccess access;
         private @Nullable Attendance entry;
-        /** Its latest input reached this host no earlier, on the loop's clock. */
-        private long inputSinceNs = loop.nanoTime();
-        /** When that was read, on the awake clock. */
-        private long inputReadNs = clock.nowNs();
 
         Connection(Caller caller, Client client, SessionAccess access) {
             this.caller = caller;
             this.client = client;
             this.access = access;
-        }
-
-        void onInput(long sinceNs) {
-            inputSinceNs = sinceNs;
-            inputReadNs = clock.nowNs();
         }
 
         void update(long generation, int graceMs, boolean asksForGuard) {
@@ -124,8 +115,8 @@ public final class Presence {
         private void depart(int graceMs) {
             long nowNs = loop.nanoTime();
             long leftNs = caller.isOpen()
-                    ? nowNs - clock.longPauseSince(inputReadNs)
-                    : Math.min(nowNs, Math.max(clock.unreadSinceNs(nowNs), inputSinceNs));
+                    ? nowNs - clock.longPauseSince(caller.inputReadNs)
+                    : Math.min(nowNs, Math.max(clock.unreadSinceNs(nowNs), caller.inputSinceNs));
             for (Shard shard : shards) {
                 shard.lease.departures.add(caller.key, graceMs, leftNs);
             }

@@ -5,64 +5,50 @@ import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
-import halyard.gateway.base.Outflow;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Permissions;
 import halyard.gateway.directory.SessionAccess;
+import halyard.gateway.directory.ShardRules;
 import halyard.gateway.feed.SessionFeed;
 import halyard.gateway.feed.Subscriber;
-import halyard.gateway.orders.Attempt;
-import halyard.gateway.orders.AttemptTable;
-import halyard.gateway.orders.Backlog;
+import halyard.gateway.orders.IdTexts;
 import halyard.gateway.orders.Lookup;
-import halyard.gateway.orders.MassCancelCall;
+import halyard.gateway.orders.Sender;
+import halyard.gateway.orders.ShardOrders;
 import halyard.gateway.queries.Asker;
 import halyard.gateway.queries.RiskRequests;
 import halyard.gateway.queries.SessionQueries;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.OwnRequests;
-import halyard.gateway.reports.Reader;
 import halyard.gateway.reports.Recipient;
 import halyard.gateway.reports.SessionReports;
-import halyard.gateway.uplink.RepeatedGroup;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
-import halyard.orders.Site;
 import halyard.shardprotocol.Naming;
+import halyard.venue.Firm;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One logged-on client, as a protocol adapter sees it. Every request is answered through its {@link Client}. */
-public final class Session implements OwnRequests {
+public final class Session extends Sender implements OwnRequests {
 
     /** Its logon may yet turn out bad, so nothing may be sequenced for it. */
     private static final int WAITING = Caller.CLAIMING | Caller.MAY_BE_REFUSED;
 
-    public final Caller caller;
     public final Client client;
     public final Login login;
     public final Permissions permissions;
     public final SessionAccess access;
-    public final int key;
-    /** By shard. */
-    public final int[] pendingAttempts;
-
-    public final Backlog.@Nullable Lines[] lines;
-    public final AttemptTable.@Nullable Share[] shares;
-
-    /** The turn of the latest mass cancel that was sent, or action that was sequenced. Nothing earlier may follow it. */
-    public final long[] passingTurns;
 
     public final Tenure tenure;
     public final ChainRoots chains;
-    public final Outflow outflow;
+
     public final SessionTicks.Timer timer;
     public final SessionStart start;
     public final SessionReports reports;
@@ -70,47 +56,52 @@ public final class Session implements OwnRequests {
     public final SessionQueries queries;
     public final RiskRequests risk;
 
-    public int pendingMassCancels;
-
     private final CoreParts core;
+    private final Firm firm;
     private final Asker asker;
     private final Presence.Connection presence;
-    private final Consumer<Session> onClosed;
+    private final Consumer<Session> whenClosed;
 
     private @Nullable NumberClaim claim;
+    private boolean hasSpokenSinceAnswer;
+    /** The version of the logins at which its key stood, and every shard knew its accounts. */
+    private int trustedVersion = -1;
 
     Session(
             CoreParts core,
             Login login,
             int key,
             List<Cursor> cursors,
-            Client adapter,
-            Consumer<Session> onClosed,
-            BiConsumer<Session, RuntimeException> onFailure) {
+            GuardedClient client,
+            Consumer<Session> whenClosed) {
+        super(
+                core.context(),
+                key,
+                Objects.requireNonNullElse(client.meters(), core.context().meters()),
+                client);
+        this.client = client;
+        firm = login.firm();
         this.core = core;
         this.login = login;
-        this.key = key;
-        this.onClosed = onClosed;
+
+        this.whenClosed = whenClosed;
         Context context = core.context();
         int shardCount = core.shards().length;
-        client = new GuardedClient(adapter, failure -> onFailure.accept(this, failure));
-        caller = new Caller(
-                context, key, Objects.requireNonNullElse(client.meters(), context.meters()), client, this::close);
-        outflow = caller.outflow;
+
         access = new SessionAccess(core.directory().logins, login, shardCount);
-        permissions = new Permissions(core.directory(), caller, login);
-        asker = new Asker(context, caller, client);
+        permissions = new Permissions(core.directory(), this, login);
+        asker = new Asker(context, this, client);
         queries = new SessionQueries(context, core.queries(), asker, permissions);
         risk = new RiskRequests(context, core.queries(), asker, permissions);
-        timer = core.ticks().start(caller, this::tick);
-        reports = new SessionReports(core.reports(), new Recipient(caller, client, this), cursors);
+        timer = core.ticks().start(this, this::tick);
+        reports = new SessionReports(core.reports(), new Recipient(this, client, this), cursors);
         feed = new SessionFeed(
                 core.feed(),
                 new Subscriber(reports.recipient, client, timer::onOutput, login.equals(Login.PUBLIC)),
                 asker);
         start = new SessionStart(core.reports(), core.heldStarts(), client, reports);
-        presence = core.presence().new Connection(caller, client, access);
-        tenure = new Tenure(context.loop(), core.shards(), caller, client, start, presence);
+        presence = core.presence().new Connection(this, client, access);
+        tenure = new Tenure(context.loop(), core.shards(), this, client, start, presence);
         chains = new ChainRoots(
                 key,
                 tenure::generation,
@@ -119,11 +110,8 @@ public final class Session implements OwnRequests {
                 () -> tenure.generation() == Generation.NONE && tenure.barTo(ActionKind.REPLACE) == null,
                 context.limits().chainLinks,
                 context.loop().random());
-        pendingAttempts = new int[shardCount];
-        passingTurns = new long[shardCount];
-        lines = new Backlog.Lines[shardCount];
-        shares = new AttemptTable.Share[shardCount];
-        for (int shard = 0; caller.isNamed() && client.keepsCursors() && shard < shardCount; shard++) {
+
+        for (int shard = 0; isNamed() && client.keepsCursors() && shard < shardCount; shard++) {
             if (Cursor.find(cursors, shard) == null) {
                 start.add(core.reports().get(shard));
             }
@@ -132,7 +120,7 @@ public final class Session implements OwnRequests {
 
     /** Starts its reports once its number has turned out to be no FIX name's. The caller gives the claim turns. */
     NumberClaim claimNumber(List<Cursor> cursors) {
-        claim = new NumberClaim(core.context(), core.shards(), caller, () -> {
+        claim = new NumberClaim(core.context(), core.shards(), this, () -> {
             claim = null;
             if (isOpen()) {
                 reports.start(cursors);
@@ -148,8 +136,20 @@ public final class Session implements OwnRequests {
      * @param sinceNs on the loop's clock; the message reached this host no earlier
      */
     public void onInput(long sinceNs) {
-        presence.onInput(sinceNs);
-        tenure.onInput();
+        inputSinceNs = sinceNs;
+        inputReadNs = clock.nowNs();
+        if (!hasSpokenSinceAnswer) {
+            tenure.onInput();
+            hasSpokenSinceAnswer = tenure.hasSpokenSinceAnswer();
+        }
+    }
+
+    /** Like {@link SessionTicks.Timer#onOutput}, for each ack. It reaches the timer only when a tick can go along. */
+    public void onAckSent() {
+        answeredNs = clock.busyNs();
+        if (answeredNs - tickedNs >= SessionTicks.INTERVAL_NS) {
+            timer.onOutput();
+        }
     }
 
     /** Call it before {@link #close} if the client has ended the connection. That may be all that follows its logon's answer. */
@@ -170,33 +170,28 @@ public final class Session implements OwnRequests {
 
     /** Makes one attempt at an action, whose session is set here. Anything but a cancel is rejected once it has expired. */
     public void submit(long request, Action action, boolean resubmission, Deadline deadline) {
-        submit(request, action, resubmission, deadline, null);
+        submit(request, action, resubmission, deadline, null, IdTexts.NONE);
+    }
+
+    /** The same for a port that can copy the IDs' texts into the answer, if they come back with it. */
+    public void submitWithTexts(long request, Action action, boolean resubmission, Deadline deadline, IdTexts ids) {
+        submit(request, action, resubmission, deadline, null, ids);
     }
 
     /** The same for a text client's action. The naming says which order an amendment means. */
     public void submit(long request, Action action, boolean resubmission, Deadline deadline, @Nullable Naming naming) {
-        if (action.isQuote()) {
-            chains.onOtherUse(action);
-        }
-        String problem = caller.isNamed() ? problemOf(action) : "session 0 can't send actions";
-        if (problem != null) {
-            caller.invalid(request, problem);
-        } else if (FormerNotes.areTouchedBy(action)) {
-            caller.invalid(request, FormerNotes.KEPT_IDS);
-        } else if (caller.is(WAITING)) {
-            var copy = new Action();
-            copy.set(action);
-            Deadline kept = deadline.copy();
-            hold(request, () -> submit(request, copy, resubmission, kept, naming));
-        } else if (!core.repeats().mayAskFor(caller.firmId(), action)) {
-            unknown(request);
-        } else if (permissions.admitAction(request, action)) {
-            tenure.onUse();
-            action.session = key;
-            action.reservation = false;
-            Shard shard = core.shardOf(action.instrument);
-            action.sender = tenure.senderOn(shard.index);
-            shard.router.submit(this, request, action, resubmission, deadline, naming);
+        submit(request, action, resubmission, deadline, naming, IdTexts.NONE);
+    }
+
+    private void submit(
+            long request,
+            Action action,
+            boolean resubmission,
+            Deadline deadline,
+            @Nullable Naming naming,
+            IdTexts ids) {
+        if (resubmission || !sendsPlainly(request, action, deadline, naming, ids)) {
+            submitAny(request, action, resubmission, deadline, naming);
         }
     }
 
@@ -207,10 +202,10 @@ public final class Session implements OwnRequests {
     public void massCancel(long request, MassCancel cancel, Deadline deadline) {
         String problem = cancel.problem();
         if (problem != null) {
-            caller.invalid(request, problem);
+            invalid(request, problem);
             return;
         }
-        if (caller.is(WAITING)) {
+        if (is(WAITING)) {
             Deadline kept = deadline.copy();
             hold(request, () -> massCancel(request, cancel, kept));
             return;
@@ -218,20 +213,14 @@ public final class Session implements OwnRequests {
         if (!permissions.admitMassCancel(request, cancel)) {
             return;
         }
-        List<Shard> shards =
-                cancel.instrument() == 0 ? List.of(core.shards()) : List.of(core.shardOf(cancel.instrument()));
-        if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
+        List<ShardOrders> shards = core.orders().concerning(cancel.instrument());
+        if (shards.stream().allMatch(shard -> shard.admitsMassCancel(this))) {
             tenure.onUse();
             long mark = cancel.mark() != 0
                     ? cancel.mark()
                     : core.context().loop().random().nextLong(1, MassCancel.MARK_LIMIT);
-            var call = new MassCancelCall(
-                    this,
-                    request,
-                    cancel.marked(mark),
-                    shards.size(),
-                    core.context().answerByNs(deadline));
-            shards.forEach(shard -> shard.massCancels.submit(call));
+            ShardOrders.massCancel(
+                    shards, this, request, cancel.marked(mark), core.context().answerByNs(deadline));
         } else {
             reject(request, RejectCause.OVERLOAD, null);
         }
@@ -242,31 +231,32 @@ public final class Session implements OwnRequests {
      * call. The caller checks that the account is the firm's.
      */
     public void lookUp(Action action, Lookup listener) {
-        core.shardOf(action.instrument).lookups.find(unreported(action), listener);
+        core.shardOf(action.instrument).orders.lookUp(unreported(action), listener);
     }
 
     /** Whether it has no name and is owed nothing, so that a new session on another core could take its place. */
     public boolean holdsNothing() {
-        return !caller.isNamed() && !feed.isSubscribed() && !asker.isWaiting() && pendingMassCancels == 0;
+        return !isNamed() && !feed.isSubscribed() && !asker.isWaiting() && !awaitsMassCancels();
     }
 
     /** Ends the session from the adapter's side. Its attempts go on, unanswered. */
+    @Override
     public void close() {
         if (isOpen()) {
-            caller.onClosed();
+            onClosed();
             feed.close();
             reports.close();
             outflow.close();
             chains.close();
             presence.close();
-            onClosed.accept(this);
+            whenClosed.accept(this);
         }
     }
 
     /** Closes it without touching the shards' streams, which are about to be replaced. */
     void forsake() {
         if (isOpen()) {
-            caller.onClosed();
+            onClosed();
         }
         feed.forsake();
         chains.close();
@@ -275,17 +265,17 @@ public final class Session implements OwnRequests {
 
     @Override
     public void onAck(int shard, EventReader event) {
-        core.shards()[shard].acks.report(this, event);
+        core.shards()[shard].orders.report(this, event);
     }
 
     @Override
     public long nextTurn(int shard) {
-        return core.shards()[shard].sessionOrderQueue.nextTurn();
+        return core.shards()[shard].orders.nextTurn();
     }
 
     @Override
     public boolean awaitsAnswers(int shard) {
-        return pendingAttempts[shard] > 0 || pendingMassCancels > 0;
+        return awaitsMassCancels() || core.shards()[shard].orders.hasAttemptsOf(this);
     }
 
     /** For an adapter's own questions. */
@@ -293,44 +283,86 @@ public final class Session implements OwnRequests {
         return Deadline.from(core.context().loop().nanoTime());
     }
 
-    public void shed(long request) {
-        caller.shed(request);
+    @Override
+    protected @Nullable RejectCause barTo(ActionKind kind) {
+        return tenure.barTo(kind);
     }
 
-    public void reject(long request, RejectCause cause, @Nullable Site trySite) {
-        caller.reject(request, cause, trySite);
+    @Override
+    protected boolean disowns(int shard, long turn) {
+        return access.disowns(shard, turn);
     }
 
-    public void unknown(long request) {
-        caller.unknown(request);
+    @Override
+    protected boolean hasAccountsKnownTo(ShardRules shard) {
+        return permissions.areKnownTo(shard);
     }
 
-    public void onPassing(int shard, long turn) {
-        passingTurns[shard] = Math.max(passingTurns[shard], turn);
+    @Override
+    protected void onSuccession(int shard, long holder) {
+        tenure.onSuccession(shard, holder);
     }
 
-    public int firmId() {
-        return caller.firmId();
+    @Override
+    protected SessionReports reports() {
+        return reports;
     }
 
-    public boolean isOpen() {
-        return caller.isOpen();
-    }
-
-    public Reader reports(int shard) {
-        return reports.of(shard);
-    }
-
-    public void repeat(int shard, Attempt attempt, RepeatedGroup group) {
-        if (caller.takesAnswers()) {
-            core.repeats().send(attempt, group, reports(shard));
+    /** Tries the plain path, which skips the checks that a session in no rare state passes anyway. */
+    private boolean sendsPlainly(long request, Action action, Deadline deadline, @Nullable Naming naming, IdTexts ids) {
+        if (!isPlain()
+                || (trustedVersion != core.directory().logins.version() && !renewTrust())
+                || action.isQuote()
+                || problemOfFields(action) != null
+                || !firm.owns(action.account)
+                || !core.directory().instruments.has(action.instrument)) {
+            return false;
         }
+        return sign(action).sendPlainly(this, request, action, deadline, naming, ids);
+    }
+
+    private boolean renewTrust() {
+        int version = core.directory().logins.version();
+        boolean isTrusted = !access.hasEnded();
+        for (Shard shard : core.shards()) {
+            isTrusted &= permissions.areCurrentOn(shard.rules);
+        }
+        trustedVersion = isTrusted ? version : trustedVersion;
+        return isTrusted;
+    }
+
+    private void submitAny(
+            long request, Action action, boolean resubmission, Deadline deadline, @Nullable Naming naming) {
+        if (action.isQuote()) {
+            chains.onOtherUse(action);
+        }
+        String problem = isNamed() ? problemOf(action) : "session 0 can't send actions";
+        if (problem != null) {
+            invalid(request, problem);
+        } else if (is(WAITING)) {
+            var copy = new Action();
+            copy.set(action);
+            Deadline kept = deadline.copy();
+            hold(request, () -> submitAny(request, copy, resubmission, kept, naming));
+        } else if (permissions.admitAction(request, action)) {
+            tenure.onUse();
+            sign(action).submit(this, request, action, resubmission, deadline, naming);
+        }
+    }
+
+    /** Makes the action this session's, and returns where it goes. */
+    private ShardOrders sign(Action action) {
+        Shard shard = core.shardOf(action.instrument);
+        action.session = key;
+        action.reservation = false;
+        action.sender = nameOn(shard.index);
+        return shard.orders;
     }
 
     private void tick() {
         outflow.count();
         if (outflow.isTooSlow()) {
-            caller.end(EndCause.TOO_SLOW, "the client is not reading; resume from its cursors");
+            end(EndCause.TOO_SLOW, "the client is not reading; resume from its cursors");
             return;
         }
         feed.tick();
@@ -349,17 +381,23 @@ public final class Session implements OwnRequests {
         if (tenure.owesGeneration() && action.kind != ActionKind.CANCEL) {
             return "a logon that gives its last generation must be followed by the next, before any order";
         }
+        return problemOfFields(action);
+    }
+
+    private @Nullable String problemOfFields(Action action) {
         String problem = action.problem();
-        return problem == null && action.hasTerms()
-                ? action.terms().problem(action, core.shardOf(action.instrument).marketMicros())
-                : problem;
+        if (problem == null && action.hasTerms()) {
+            problem = action.terms()
+                    .problem(action, core.shardOf(action.instrument).marketMicros());
+        }
+        return problem == null && FormerNotes.areTouchedBy(action) ? FormerNotes.KEPT_IDS : problem;
     }
 
     private Action unreported(Action action) {
         if (action.problem() != null) {
             throw new IllegalArgumentException(action.problem());
         }
-        action.session = SessionKey.of(caller.firmId(), 0);
+        action.session = SessionKey.of(firmId(), 0);
         action.reservation = false;
         return action;
     }

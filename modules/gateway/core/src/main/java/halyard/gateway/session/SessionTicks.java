@@ -63,8 +63,7 @@ public final class SessionTicks {
     public final class Timer {
         private final Caller caller;
         private final Runnable onTick;
-        private long tickedNs = clock.busyNs();
-        private long dueNs = tickedNs + INTERVAL_NS;
+        private long dueNs = clock.busyNs() + INTERVAL_NS;
         private long slot;
         private boolean isPolled;
         private boolean isWithThisTurn;
@@ -78,7 +77,7 @@ public final class SessionTicks {
         public void onOutput() {
             if (!isPolled) {
                 dueNs = clock.busyNs() + INTERVAL_NS;
-                if (clock.busyNs() - tickedNs >= INTERVAL_NS) {
+                if (clock.busyNs() - caller.tickedNs >= INTERVAL_NS) {
                     tickWithThisTurn();
                 }
             }
@@ -97,7 +96,7 @@ public final class SessionTicks {
 
         /** For a client that has no heartbeats of the venue's. Call it in a tick: the next comes after this long, or after {@link #wake}. */
         public void restFor(long restNs) {
-            dueNs = Math.max(dueNs, tickedNs + restNs);
+            dueNs = Math.max(dueNs, caller.tickedNs + restNs);
         }
 
         public void wake() {
@@ -118,6 +117,7 @@ public final class SessionTicks {
             if (slot != nextSlot || !caller.isOpen()) {
                 return false;
             }
+            dueNs = Math.max(dueNs, caller.answeredNs + INTERVAL_NS);
             boolean isDue = dueNs - clock.busyNs() < SLOT_NS;
             if (isDue) {
                 tick();
@@ -127,8 +127,8 @@ public final class SessionTicks {
         }
 
         private void tick() {
-            tickedNs = clock.busyNs();
-            dueNs = tickedNs + (isPolled ? POLLED_INTERVAL_NS : INTERVAL_NS);
+            caller.tickedNs = clock.busyNs();
+            dueNs = caller.tickedNs + (isPolled ? POLLED_INTERVAL_NS : INTERVAL_NS);
             if (caller.isOpen()) {
                 onTick.run();
             }

@@ -7,12 +7,8 @@ import halyard.gateway.base.Context;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.directory.ShardRules;
-import halyard.gateway.orders.Acks;
-import halyard.gateway.orders.Dispatch;
-import halyard.gateway.orders.Lookups;
-import halyard.gateway.orders.MassCancels;
-import halyard.gateway.orders.Router;
-import halyard.gateway.orders.SessionOrderQueue;
+import halyard.gateway.orders.CoreOrders;
+import halyard.gateway.orders.ShardOrders;
 import halyard.gateway.queries.Queries;
 import halyard.gateway.queries.RankSearch;
 import halyard.gateway.queries.Ranks;
@@ -64,16 +60,12 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final Queries queries;
     public final SessionRecords records;
 
-    public final SessionOrderQueue sessionOrderQueue;
-
     public final ShardLease lease;
-    public final Router router;
-    public final Lookups lookups;
-    public final MassCancels massCancels;
+    final ShardOrders orders;
+
     public final ShardRules rules;
     public final Streams streams;
     public final ShardReports reports;
-    public final Acks acks;
 
     final Context context;
     private final Listener listener;
@@ -90,7 +82,14 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     private int latestEra;
 
     /** Replicas in an era before {@code era} are not believed. */
-    Shard(Context context, int index, int era, Logins logins, Instruments instruments, Listener listener) {
+    Shard(
+            Context context,
+            int index,
+            int era,
+            Logins logins,
+            Instruments instruments,
+            CoreOrders core,
+            Listener listener) {
         this.listener = listener;
         this.context = context;
 
@@ -103,17 +102,12 @@ public final class Shard implements ReplicaListener, Scan.Observer {
 
         records = new SessionRecords(context.loop(), queries);
         rules = new ShardRules(context, instruments, replicas);
-        sessionOrderQueue = new SessionOrderQueue();
+
         lease = new ShardLease(context, records);
         ranks = new Ranks(context.loop(), queries, replicas);
 
-        var dispatch = new Dispatch(context, this);
-        router = new Router(context, this, dispatch);
-        acks = new Acks(context, this, dispatch, listener::isConnected);
-        massCancels = new MassCancels(context, this);
-        lookups = new Lookups(context, replicas);
-
-        streams = new Streams(context, logins, queries, records, eventFilter, rules, this, acks::onLateAck);
+        streams = new Streams(context, logins, queries, records, eventFilter, rules, this, this::onLateAck);
+        orders = new ShardOrders(context, core, rules, streams, listener::isConnected);
         reports = new ShardReports(context, instruments, rules, queries, streams);
     }
 
@@ -163,8 +157,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     /** Returns how long it can wait for its next turn. */
     long work() {
         replicas.work();
-        long backlogNs = router.work();
-        lookups.work();
+        long backlogNs = orders.work();
         queries.work();
 
         long waitNs = Math.min(backlogNs, reports.work());
@@ -172,7 +165,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         waitNs = Math.min(waitNs, ranks.work());
         lease.work(replicas.primary());
         replicas.flushAttempts();
-        return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
+        return Math.min(waitNs, queries.waitNs());
     }
 
     @Override
@@ -188,10 +181,10 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             trailsWholeFrom = Math.min(trailsWholeFrom, replica.trailsWholeFrom);
         }
         if (replica.hasHandedOver) {
-            router.onHandover(replica.epoch);
+            orders.onHandover(replica.epoch);
         }
         replicas.choose();
-        router.serveBacklog();
+        orders.serveBacklog();
     }
 
     /** Takes whatever continues the stream, from any replica: the history is the same on all of them. */
@@ -221,7 +214,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
                 return;
             }
             if (replicas.onStreamEpoch(epoch)) {
-                router.onEpochStart(epoch);
+                orders.onEpochStart(epoch);
             }
             streams.onLiveBlock(buffer, block);
             if (block + EventBlock.length(buffer, block) == end) {
@@ -242,13 +235,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
 
     @Override
     public void onReject(ReplicaLink from, long number, RejectCause cause) {
-        if (MassCancels.owns(number)) {
-            massCancels.onReject(number);
-        } else if (Lookups.owns(number)) {
-            lookups.onReject(number, cause);
-        } else {
-            router.onReject(from, number, cause);
-        }
+        orders.onReject(from, number, cause);
     }
 
     @Override
@@ -264,33 +251,23 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     @Override
     public void onHolder(int session, long generation) {
         listener.onHolder(index, session, generation);
-        massCancels.onHolder(session, generation);
+        orders.onHolder(session, generation);
         lease.onHolder(session, generation);
     }
 
     @Override
     public void onAmbiguous(long number) {
-        router.onAmbiguous(number);
+        orders.onAmbiguous(number);
     }
 
     @Override
     public void onUndecided(long number) {
-        if (Lookups.owns(number)) {
-            lookups.onReject(number, RejectCause.OVERLOAD);
-        } else {
-            router.onUndecided(number);
-        }
+        orders.onUndecided(number);
     }
 
     @Override
     public void onRepeat(long number, RepeatedGroup group) {
-        if (MassCancels.owns(number)) {
-            massCancels.onRepeat(number, group.first());
-        } else if (Lookups.owns(number)) {
-            lookups.onRepeat(number, group);
-        } else {
-            acks.onRepeat(number, group);
-        }
+        orders.onRepeat(number, group);
     }
 
     @Override
@@ -326,20 +303,26 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
+    public void beforeReports(EventReader event, DirectBuffer buffer, int start) {
+        orders.beforeReports(event, buffer, start);
+    }
+
+    @Override
     public void onEvent(EventReader event, DirectBuffer buffer, int start) {
+        orders.onEvent(event, buffer, start);
         if (event.kind == EventKind.CONTROL) {
             if (event.control instanceof Control.SetSessionValues successions) {
                 successions
                         .values()
                         .forEach(program -> listener.onSuccession(index, program.session(), program.version()));
             }
-            massCancels.onEvent(event);
             listener.onControl(this, event);
-            return;
-        }
-        acks.onEvent(event, buffer, start, streams);
-        if (event.endsStep) {
+        } else if (event.endsStep) {
             reports.sequences.onSequenced(event.action.instrument, event.result.sequence);
         }
+    }
+
+    private void onLateAck(EventReader event) {
+        orders.onLateAck(event);
     }
 }

@@ -2,13 +2,11 @@ package halyard.gateway.session;
 
 import halyard.gateway.base.Caller;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.orders.Sender;
 import halyard.gateway.queries.RankSearch;
 import halyard.gateway.queries.SessionRecords;
-import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.AttemptTags;
 import halyard.orders.Generation;
-import halyard.orders.Origin;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionValue;
 import halyard.orders.Setting;
@@ -54,67 +52,34 @@ public final class Tenure {
 
     private final Loop loop;
     private final Shard[] shards;
-    private final Caller caller;
+    private final Sender sender;
     private final Client client;
     private final SessionStart start;
     private final Presence.Connection presence;
 
-    /** By shard: whether the stream has shown an action of this very connection as the holder's. */
-    private final boolean[] isSeenToHold;
-
-    private long programName;
     private State state = State.UNCONNECTED;
     private Claim claim = Claim.SHARES;
     private @Nullable RankSearch search;
     private long offer = Generation.NONE;
-    private long generation = Generation.NONE;
+
     private LogonPositions logonPositions = LogonPositions.NONE;
-    /** For cancel-on-disconnect, or 0. */
-    private int graceMs;
 
     private boolean isAnswered;
     private boolean hasSpokenSinceAnswer;
     private boolean isStated;
 
-    Tenure(Loop loop, Shard[] shards, Caller caller, Client client, SessionStart start, Presence.Connection presence) {
+    Tenure(Loop loop, Shard[] shards, Sender sender, Client client, SessionStart start, Presence.Connection presence) {
         this.loop = loop;
         this.shards = shards;
-        this.caller = caller;
+        this.sender = sender;
         this.client = client;
         this.start = start;
         this.presence = presence;
-        isSeenToHold = new boolean[shards.length];
-        programName = AttemptTags.wide(loop.random());
-    }
-
-    /** A program that gives all its connections one name knows their actions for its own. Otherwise each has a name to itself. */
-    public void nameProgram(long name) {
-        programName = name > 0 ? name : programName;
-    }
-
-    /** For {@link Action#sender}. Behind an action of its own, whatever the holder sends is its own until {@link #onSuccession}. */
-    long senderOn(int shard) {
-        return isSeenToHold[shard] ? Action.UNNAMED : programName;
-    }
-
-    /** The live stream shows an action that this connection sent under its name. */
-    public void onOwnAction(int shard, Action sequenced) {
-        isSeenToHold[shard] |= !sequenced.isShared && generation != Generation.NONE;
-    }
-
-    public Origin originOf(Action sequenced) {
-        if (sequenced.session != caller.key) {
-            return Origin.OTHER;
-        }
-        if (sequenced.sender != Action.UNNAMED) {
-            return sequenced.sender == programName ? Origin.OWN : Origin.OTHER;
-        }
-        return sequenced.isShared ? Origin.OTHER : Origin.HOLDER;
     }
 
     /** Call it as a connection logs on. */
     public void begin(Claim itsClaim) {
-        if (!caller.isNamed()) {
+        if (!sender.isNamed()) {
             return;
         }
         claim = itsClaim;
@@ -128,7 +93,7 @@ public final class Tenure {
             if (client.keepsCursors()) {
                 start.awaitOffer(claim == Claim.LEAVES_TO_GATEWAY);
             }
-            search = Shard.findRank(shards, caller.key, () -> state == State.RANKING && caller.isOpen(), this::onRank);
+            search = Shard.findRank(shards, sender.key, () -> state == State.RANKING && sender.isOpen(), this::onRank);
         }
     }
 
@@ -159,7 +124,7 @@ public final class Tenure {
 
     /** What its requests carry from now on. Without one they are a sharer's. */
     public long generation() {
-        return generation;
+        return sender.generation;
     }
 
     /** What tells earlier actions from the present request, if its logon was answered with no rank. */
@@ -186,11 +151,6 @@ public final class Tenure {
         return state == State.AWAITING_OWN;
     }
 
-    /** If not, its orders leave the session's cancel-on-disconnect as it is. */
-    public boolean isConnection() {
-        return state != State.UNCONNECTED;
-    }
-
     /** Why it may not send such an action for now, or null. After the logon's answer, an action must keep its place. */
     public @Nullable RejectCause barTo(ActionKind kind) {
         if (state == State.NUMBERED || kind == ActionKind.CANCEL) {
@@ -211,9 +171,9 @@ public final class Tenure {
 
     /** Hears that a shard has journaled a generation of its session. */
     public void onHolder(int shard, long holder) {
-        if (state == State.NUMBERED && generation < holder) {
+        if (state == State.NUMBERED && sender.generation < holder) {
             enter(State.PASSED);
-            if (isStated && caller.isOpen()) {
+            if (isStated && sender.isOpen()) {
                 client.onLaterGeneration(shard, holder);
             }
             presence.dismiss(EndCause.SUPERSEDED, LATER_CONNECTION);
@@ -222,10 +182,10 @@ public final class Tenure {
 
     /** The same, when that holder's acks may come next. If it is a later program, this one must hear none, and ends at once. */
     public void onSuccession(int shard, long holder) {
-        if (holder > generation && !Generation.areOfOneProgram(holder, generation)) {
+        if (holder > sender.generation && !Generation.areOfOneProgram(holder, sender.generation)) {
             onHolder(shard, holder);
             if (state == State.PASSED) {
-                caller.end(EndCause.SUPERSEDED, LATER_CONNECTION);
+                sender.end(EndCause.SUPERSEDED, LATER_CONNECTION);
             }
         }
     }
@@ -233,7 +193,7 @@ public final class Tenure {
     /** Call it before anything that is to carry its generation. */
     public void onUse() {
         if (state == State.LISTENING) {
-            number(generation);
+            number(sender.generation);
         }
     }
 
@@ -243,22 +203,18 @@ public final class Tenure {
      */
     public @Nullable String cancelOnDisconnect(long periodMs) {
         String problem =
-                caller.isNamed() ? Setting.Guard.problem(periodMs) : "session 0 has no orders to cancel on disconnect";
-        if (problem == null && caller.isOpen()) {
-            graceMs = (int) periodMs;
+                sender.isNamed() ? Setting.Guard.problem(periodMs) : "session 0 has no orders to cancel on disconnect";
+        if (problem == null && sender.isOpen()) {
+            sender.graceMs = (int) periodMs;
             onUse();
             announce();
         }
         return problem;
     }
 
-    public int graceMs() {
-        return graceMs;
-    }
-
     /** Whether the shard has confirmed this connection's cancel-on-disconnect, and is in reach. */
     public boolean isGuardedOn(int shard) {
-        return graceMs != 0 && presence.isGuardedOn(shards[shard]) && shards[shard].replicas.primary() != null;
+        return sender.graceMs != 0 && presence.isGuardedOn(shards[shard]) && shards[shard].replicas.primary() != null;
     }
 
     /** For a client that has no barriers. It tries until each shard has its generation or a higher one. */
@@ -268,7 +224,7 @@ public final class Tenure {
 
     /** Has its generation journaled. Behind that entry, the shard takes only cancels from earlier ones. */
     void journalOn(Shard shard, SessionRecords.Listener listener) {
-        shard.records.write(SessionValue.generation(caller.key, generation), record -> {
+        shard.records.write(SessionValue.generation(sender.key, sender.generation), record -> {
             if (record != null) {
                 onHolder(shard.index, record.versionOf(SessionValue.Slot.GENERATION));
             }
@@ -278,13 +234,14 @@ public final class Tenure {
 
     /** Call it when its generation, its grace period or its right to its number has changed. */
     void announce() {
-        if (caller.isOpen() && (state == State.NUMBERED || graceMs != 0)) {
+        if (sender.isOpen() && (state == State.NUMBERED || sender.graceMs != 0)) {
             // While it has no rank, its request is a sharer's.
             boolean mayAsk = state == State.SHARING
                     || state == State.NUMBERED
                     || (state == State.RANKING && hasSpokenSinceAnswer);
             // One that may have a FIX name's number must not give that name an option.
-            presence.update(generation, graceMs, graceMs != 0 && mayAsk && !caller.is(Caller.CLAIMING));
+            presence.update(
+                    sender.generation, sender.graceMs, sender.graceMs != 0 && mayAsk && !sender.is(Caller.CLAIMING));
         }
     }
 
@@ -295,19 +252,19 @@ public final class Tenure {
         hasSpokenSinceAnswer = true;
         if (state == State.OFFERED && claim == Claim.LEAVES_TO_GATEWAY) {
             enter(State.LISTENING);
-            generation = offer;
+            sender.generation = offer;
         }
-        if (graceMs != 0) {
+        if (sender.graceMs != 0) {
             onUse();
             announce();
         }
     }
 
     private void claimShard(Shard shard) {
-        if (caller.isOpen()) {
+        if (sender.isOpen()) {
             onUse();
             journalOn(shard, record -> {
-                if (record == null || record.versionOf(SessionValue.Slot.GENERATION) < generation) {
+                if (record == null || record.versionOf(SessionValue.Slot.GENERATION) < sender.generation) {
                     shard.records.retryLater(this, () -> claimShard(shard));
                 }
             });
@@ -316,7 +273,8 @@ public final class Tenure {
 
     private void enter(State next) {
         state = next;
-        caller.set(Caller.UNRANKED, next != State.SHARING && next != State.NUMBERED);
+        sender.isConnection = true;
+        sender.set(Caller.UNRANKED, next != State.SHARING && next != State.NUMBERED);
     }
 
     private void onRank(long rank) {
@@ -336,7 +294,7 @@ public final class Tenure {
 
     private void number(long itsGeneration) {
         enter(State.NUMBERED);
-        generation = itsGeneration;
+        sender.generation = itsGeneration;
         announce();
     }
 }

@@ -35,7 +35,7 @@ final class TripCarrier {
         this.offers = offers;
         shards = Arrays.stream(all).map(shard -> new Known(shard, all.length)).toList();
         for (Shard shard : all) {
-            shard.router.quoteDates.isOwedATrip = account -> owes(shard.index, account);
+            shard.orders.quoteDates.isOwedATrip = account -> owes(shard.index, account);
         }
     }
 
@@ -43,7 +43,7 @@ final class TripCarrier {
     void onControl(Shard shard, Control control) {
         shards.get(shard.index).hear(control);
         if (control instanceof Notice.Freeze freeze) {
-            shards.forEach(each -> each.shard.router.quoteDates.onTrip(freeze.account()));
+            shards.forEach(each -> each.shard.orders.quoteDates.onTrip(freeze.account()));
         }
     }
 

@@ -19,6 +19,7 @@ import halyard.fix.wire.MsgType;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.GatewaySettings;
+import halyard.gateway.orders.IdTexts;
 import halyard.gateway.orders.Name;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.SessionTicks;
@@ -198,7 +199,7 @@ public final class OrderEntry extends QuietClient {
     }
 
     @Override
-    public void onAnswer(long number, EventReader event) {
+    public void onAnswer(long number, EventReader event, IdTexts ids) {
         takeAnswer(number, event, false, true);
     }
 

@@ -79,10 +79,10 @@ final class TermsCheck {
 
     /** A repeat is owed its first outcome even while no query is answered. */
     private void passIfRepeat(Request replace, Terms terms) {
-        Lookup.ifUsed(session, replace.action, () -> {
+        session.lookUp(Lookup.probe(replace.action, replace.action.clientId), Lookup.ifFound(() -> {
             end(replace, terms, true);
             context.stir().run();
-        });
+        }));
     }
 
     private static void end(Request replace, Terms terms, boolean fit) {

@@ -28,7 +28,7 @@ final class GuardNews {
     /** Returns whether it must look again soon. */
     boolean send(Sender sender, long nowNs) {
         boolean lacksAny = false;
-        for (int shard = 0; session.tenure.graceMs() != 0 && shard < isToldOfLack.length; shard++) {
+        for (int shard = 0; session.graceMs != 0 && shard < isToldOfLack.length; shard++) {
             boolean lacks = !session.tenure.isGuardedOn(shard);
             lackedSinceNs[shard] = lacks ? Math.min(lackedSinceNs[shard], nowNs) : NEVER;
             if (lacks != isToldOfLack[shard] && (!lacks || nowNs - lackedSinceNs[shard] > PATIENCE_NS)) {

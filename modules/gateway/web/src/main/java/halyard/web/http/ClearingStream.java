@@ -106,7 +106,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
                     .findFirst()
                     .ifPresent(stalled -> {
                         openStreams.remove(stalled);
-                        stalled.session.caller.end(
+                        stalled.session.end(
                                 EndCause.TOO_SLOW, "another stream needs the place; resume from the cursor");
                     });
         }

@@ -4,6 +4,7 @@ import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
+import halyard.gateway.orders.IdTexts;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
@@ -120,7 +121,7 @@ final class SharedSession extends QuietClient {
     }
 
     @Override
-    public void onAnswer(long request, EventReader event) {
+    public void onAnswer(long request, EventReader event, IdTexts ids) {
         answer(request, event, shardOf(event), false);
     }
 

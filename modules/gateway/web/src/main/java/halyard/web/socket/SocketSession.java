@@ -4,6 +4,7 @@ import halyard.events.EventReader;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
+import halyard.gateway.orders.IdTexts;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.Cursor;
@@ -67,7 +68,7 @@ final class SocketSession implements Client {
         logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
         requests = new SocketRequests(server, connection, core, session, answers);
-        session.tenure.nameProgram(logon.programName());
+        session.nameProgram(logon.programName());
         session.tenure.begin(logon.claim());
         String problem = logon.generation() == Generation.NONE ? null : session.tenure.take(logon.generation());
         if (problem != null) {
@@ -148,7 +149,7 @@ final class SocketSession implements Client {
     }
 
     @Override
-    public void onAnswer(long request, EventReader event) {
+    public void onAnswer(long request, EventReader event, IdTexts ids) {
         takeAnswer(request, event, false, true);
     }
 
@@ -199,7 +200,7 @@ final class SocketSession implements Client {
     }
 
     private void sendAck(long request, EventReader event, boolean repeat, @Nullable String flag) {
-        reports.ack(session.tenure.originOf(event.action), request, event, repeat, flag);
+        reports.ack(session.originOf(event.action), request, event, repeat, flag);
         session.timer.onOutput();
     }
 
