@@ -2,31 +2,32 @@ package halyard.fix;
 
 import halyard.adapter.Host;
 import halyard.adapter.TextCore;
-import halyard.fix.session.Connection;
-import halyard.fix.session.SharedCaches;
-import halyard.fix.wire.Draft;
-import halyard.fix.wire.MessageReader;
-import halyard.fix.wire.Outbox;
+import halyard.fix.reports.SharedCaches;
+import halyard.fix.server.Connection;
+import halyard.fix.server.ThreadShares;
+import halyard.fix.session.FixThread;
+import halyard.fix.session.Logon;
 import halyard.gateway.base.FairPlaces;
 import halyard.gateway.directory.Login;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.session.GatewayCore;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
+import halyard.runtime.DetachedChannel;
 import halyard.runtime.Duty;
-import halyard.venue.Venue;
 import io.netty.channel.socket.SocketChannel;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The FIX connections on one thread of a pool, and what they share. */
-public final class FixServer implements Duty {
+/** The FIX connections on one thread of a pool. */
+public final class FixServer implements Duty, Connection.Acceptor {
     static final int MAX_STRANGERS = 4096;
 
     /** A busy session keeps about 160 KB, mostly for resends, so all take half of the heap at most. */
@@ -40,15 +41,11 @@ public final class FixServer implements Duty {
     private static final long TICK_NS = 100_000_000;
     private static final long POLL_NS = 1_000_000;
 
-    public final ChannelLoop loop;
-    public final PoolThread<FixServer> thread;
+    private final ChannelLoop loop;
+    private final PoolThread<FixServer> thread;
     public final TextCore text;
-    public final MessageReader reader = new MessageReader();
-    public final MessageReader sentReader = new MessageReader();
-    public final Draft draft = new Draft();
-    public final SharedCaches sharedCaches;
+    public final ThreadShares shares;
 
-    private final Host host;
     private final Address address;
     /** Connections that have not shown a key, oldest first. */
     private final Set<Connection> strangers = new LinkedHashSet<>();
@@ -58,20 +55,19 @@ public final class FixServer implements Duty {
 
     private final FairPlaces places;
     private final FairPlaces connections;
-    private final ArrayDeque<Runnable> stirred = new ArrayDeque<>();
-    private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
     private boolean withdrawn;
     private long reachedNs;
     private long nextTickNs;
 
     FixServer(Host host, ChannelLoop loop, PoolThread<FixServer> thread, Address address) {
         this.thread = thread;
-        this.host = host;
+
         this.loop = loop;
         this.address = address;
         text = new TextCore(host, thread.meters(), loop);
-        sharedCaches =
-                new SharedCaches(host.limits(), host.workers(), loop.random().nextLong());
+        shares = new ThreadShares(
+                new FixThread(loop, text.core),
+                new SharedCaches(host.limits(), host.workers(), loop.random().nextLong()));
         places = host.limits().placesOf("FIX sessions", MAX_SESSIONS);
         connections = host.limits().connections;
     }
@@ -80,14 +76,27 @@ public final class FixServer implements Duty {
         loop.listenForText(address, this::accept);
     }
 
-    public Venue venue() {
-        return host.venue().current();
+    @Override
+    public void awaitStart(boolean asksForGuard, Runnable step) {
+        text.awaitStart(asksForGuard, step);
     }
 
-    /** Returns false if there is no room for another session. */
-    public boolean admit(Connection connection, GatewayCore core, Login login) {
+    @Override
+    public boolean serves(Login login) {
+        return thread.workerOfFirm(login).equals(thread);
+    }
+
+    @Override
+    public boolean passOn(Login login, Logon logon, Supplier<DetachedChannel> detach) {
+        PoolThread<FixServer> worker = thread.workerOfFirm(login);
+        Consumer<SocketChannel> acceptor = arrived -> worker.server().accept(arrived);
+        return thread.passLogon(login.firm().id(), logon.senderCompId(), detach::get, worker, acceptor);
+    }
+
+    @Override
+    public boolean admit(Connection connection, Login login) {
         if (members.isEmpty()) {
-            reachedNs = core.awakeNs();
+            reachedNs = text.core.awakeNs();
         }
         strangers.remove(connection);
         int firm = login.firm().id();
@@ -99,6 +108,7 @@ public final class FixServer implements Duty {
         return members.containsKey(connection);
     }
 
+    @Override
     public void forget(Connection connection) {
         strangers.remove(connection);
         Integer firm = members.remove(connection);
@@ -106,15 +116,6 @@ public final class FixServer implements Duty {
             places.release(firm);
             connections.release(firm);
         }
-    }
-
-    /** Runs a step at the end of this turn, when it may call the core. */
-    public void stir(Runnable step) {
-        stirred.add(step);
-    }
-
-    public void flushSoon(Outbox outbox) {
-        unflushed.add(outbox);
     }
 
     @Override
@@ -138,14 +139,9 @@ public final class FixServer implements Duty {
             nextTickNs = nowNs + TICK_NS;
             tick(nowNs);
         }
-        for (int due = stirred.size(); due > 0; due--) {
-            stirred.remove().run();
-        }
-        while (!unflushed.isEmpty()) {
-            unflushed.remove().flush();
-        }
+        boolean isStirred = shares.thread().endTurn();
         boolean idle = strangers.isEmpty() && members.isEmpty() && !withdrawn;
-        return Math.min(dueNs, stirred.isEmpty() ? (idle ? dueNs : nextTickNs) : nowNs + POLL_NS);
+        return Math.min(dueNs, isStirred ? nowNs + POLL_NS : idle ? dueNs : nextTickNs);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing more can be done if closing fails.
@@ -158,7 +154,7 @@ public final class FixServer implements Duty {
         if (strangers.size() >= MAX_STRANGERS) {
             strangers.iterator().next().close();
         }
-        strangers.add(new Connection(this, channel));
+        strangers.add(new Connection(this, shares, channel));
     }
 
     private void tick(long nowNs) {
@@ -172,7 +168,7 @@ public final class FixServer implements Duty {
 
     /** A stock initiator tries its next host only when a connection is refused, never when a Logon is. */
     private void watchReach(GatewayCore core) {
-        if (IntStream.range(0, venue().shardCount()).anyMatch(core::canReach)) {
+        if (IntStream.range(0, core.shards.length).anyMatch(core::canReach)) {
             reachedNs = core.awakeNs();
             if (withdrawn) {
                 listenAgain();
@@ -181,7 +177,7 @@ public final class FixServer implements Duty {
             // The port closes first, or a client that dials at once would log on here again.
             thread.atListener(listener -> {
                 listener.withdraw();
-                loop.execute(() -> stir(() -> logOutAll("this gateway reaches no shard; use another")));
+                loop.execute(() -> shares.thread().stir(() -> logOutAll("this gateway reaches no shard; use another")));
             });
         }
     }

@@ -7,8 +7,8 @@ import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fix.resume.Marks;
 import halyard.fix.resume.NameClaim;
+import halyard.fix.resume.ShardCursor;
 import halyard.gateway.session.FormerNotes;
 import halyard.orders.Site;
 import java.util.List;
@@ -47,7 +47,7 @@ class LogonTest extends SharedVenue {
     void theNextLogonIsAnsweredAboveTheNumbersOfALongSession() {
         var first = venue().trader(NORTH);
         long last = 0;
-        while (last < 2 * Marks.MIN_HEADROOM) {
+        while (last < 2 * ShardCursor.MIN_HEADROOM) {
             for (int i = 0; i < 1000; i++) {
                 first.send("35=1|112=x");
             }

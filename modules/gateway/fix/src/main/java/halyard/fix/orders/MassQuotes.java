@@ -2,7 +2,6 @@ package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import halyard.events.EventReader;
-import halyard.fix.orders.Refusals.Invalid;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
@@ -65,7 +64,7 @@ final class MassQuotes {
     /** Throws {@link Malformed} or {@link Invalid}. */
     void onRequest(FIXMessage message, Request request) {
         if (!Fields.readId(message, Tag.QUOTE_ID, request.action.clientId)) {
-            throw new Invalid(Refusals.OTHER, "QuoteID" + RequestReader.ID_RULE);
+            throw new Invalid(Invalid.OTHER, "QuoteID" + RequestReader.ID_RULE);
         }
         request.action.account = risk.reader().readAccount(message);
         request.resubmission = RequestReader.isResubmission(message);
@@ -76,7 +75,7 @@ final class MassQuotes {
             request.body = new Call(request, reader.readCancels());
         } else if (Fields.has(message, Tag.SYMBOL)
                 && !Fields.required(message, Tag.SYMBOL).contentEquals("[N/A]")) {
-            throw new Invalid(Refusals.OTHER, "QuoteCancelType 4 (all) takes no Symbol; 1 does");
+            throw new Invalid(Invalid.OTHER, "QuoteCancelType 4 (all) takes no Symbol; 1 does");
         } else {
             request.massCancel = MassCancel.ofQuotes(request.action.account, 0, request.action.clientId);
         }
@@ -129,7 +128,7 @@ final class MassQuotes {
     void onInvalid(long number, String reason) {
         Sent one = sent.remove(number);
         if (one != null) {
-            one.entry.onInvalid(Refusals.OTHER, reason);
+            one.entry.onInvalid(Invalid.OTHER, reason);
             one.call.onEntryAnswered();
         }
     }
@@ -153,7 +152,7 @@ final class MassQuotes {
                             ? Integer.MAX_VALUE - i
                             : entries.get(i).action.instrument);
             if (problem != null) {
-                throw new Invalid(Refusals.OTHER, problem);
+                throw new Invalid(Invalid.OTHER, problem);
             }
             request.action.instrument = entries.get(0).action.instrument;
         }

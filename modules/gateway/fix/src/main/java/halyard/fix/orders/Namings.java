@@ -68,7 +68,7 @@ final class Namings {
         if (scope.instrument == ChainRoots.ANY_SCOPE) {
             return null;
         }
-        Order order = orders.anyNamed(context.server().sharedCaches.name(scope.account, scope.instrument, id));
+        Order order = orders.anyNamed(orders.sharedCaches.name(scope.account, scope.instrument, id));
         return order == null ? null : order.name.id;
     }
 }

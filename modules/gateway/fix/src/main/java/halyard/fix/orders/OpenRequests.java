@@ -1,6 +1,6 @@
 package halyard.fix.orders;
 
-import halyard.fix.session.SharedCaches;
+import halyard.fix.reports.SharedCaches;
 import halyard.gateway.orders.Name;
 import halyard.orders.Action;
 import halyard.orders.ClientId;

@@ -12,6 +12,7 @@ import halyard.fix.reports.PastOrders;
 import halyard.fix.reports.ReportWriter;
 import halyard.fix.reports.ReportWriter.Delivery;
 import halyard.fix.reports.Reports;
+import halyard.fix.reports.SharedCaches;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
@@ -22,7 +23,6 @@ import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.orders.IdTexts;
 import halyard.gateway.orders.Name;
 import halyard.gateway.session.Session;
-import halyard.gateway.session.SessionTicks;
 import halyard.gateway.session.Tenure;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.ActionKind;
@@ -32,7 +32,6 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StepKind;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's business. It turns requests into calls on the core, and the core's answers into messages. */
@@ -41,15 +40,23 @@ public final class OrderEntry extends QuietClient {
 
     private static final int PAUSES_STREAMS = GatewaySettings.DEFAULT.streamBacklogBytes() + 1;
 
+    /** The session layer above it. */
+    public interface Owner {
+        void tick();
+
+        long responsiveForNs();
+
+        void logOut(String reason);
+    }
+
     public final Refusals refusals;
     public final Marks marks;
     public final Requests requests;
     public final SecurityLists lists;
-    public final SessionTicks.Timer timer;
 
     private final SessionContext context;
-    private final Runnable onTick;
-    private final LongSupplier responsiveForNs;
+    private final Owner owner;
+
     public final Session session;
     private final Orders orders;
     private final OpenRequests openRequests;
@@ -69,24 +76,23 @@ public final class OrderEntry extends QuietClient {
 
     private boolean pausesStreams;
 
-    public OrderEntry(SessionContext context, Runnable onTick, LongSupplier responsiveForNs) {
-        this.responsiveForNs = responsiveForNs;
+    public OrderEntry(SessionContext context, SharedCaches sharedCaches, Owner owner) {
         this.context = context;
-        this.onTick = onTick;
+        this.owner = owner;
         int number = context.logon().dropCopy() ? 0 : context.logon().session();
         session = context.core().openClaimed(context.login(), number, this);
         session.tenure.begin(Tenure.Claim.LEAVES_TO_GATEWAY);
         if (context.logon().graceMs() > 0) {
             session.tenure.cancelOnDisconnect(context.logon().graceMs());
         }
-        timer = session.timer;
+
         refusals = new Refusals(context);
-        orders = new Orders(context);
+        orders = new Orders(context, sharedCaches);
         marks = new Marks(context, session);
         queries = new OrderQueries(context, session);
         pastOrders = new PastOrders(context, session, this::onEnded);
         heldReports = new HeldReports(context, orders, marks, queries, pastOrders, this::deliver);
-        openRequests = new OpenRequests(context.server().sharedCaches);
+        openRequests = new OpenRequests(sharedCaches);
         reader = new RequestReader(context);
         namings = new Namings(context, session.chains, orders, reader);
         requests = new Requests(context, session, orders, openRequests, marks, refusals, queries, this::addInvalid);
@@ -113,7 +119,7 @@ public final class OrderEntry extends QuietClient {
             return;
         }
         // The core would reject it too, but a socket that is behind must be read out quickly.
-        if (context.server().loop.nanoTime() >= deadline.expiryOf(ActionKind.NEW) && mayBeShed(message)) {
+        if (context.loop().nanoTime() >= deadline.expiryOf(ActionKind.NEW) && mayBeShed(message)) {
             namings.noteUnread(message, number);
             refusals.retry(message, number, RejectCause.OVERLOAD, "it may have been too long on its way");
             return;
@@ -135,7 +141,7 @@ public final class OrderEntry extends QuietClient {
                 case MsgType.RISK_REQUEST -> risk.onQuestion(message, Request.of(message, number, deadline));
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
-        } catch (Refusals.Invalid e) {
+        } catch (Invalid e) {
             namings.noteUnread(message, number);
             refusals.invalid(message, number, e);
         }
@@ -167,17 +173,17 @@ public final class OrderEntry extends QuietClient {
 
     @Override
     public int backlog() {
-        return Math.max(context.connection().outbox.backlog(), pausesStreams ? PAUSES_STREAMS : 0);
+        return Math.max(context.sender().outbox.backlog(), pausesStreams ? PAUSES_STREAMS : 0);
     }
 
     @Override
     public void onTick() {
-        onTick.run();
+        owner.tick();
     }
 
     @Override
     public long responsiveForNs() {
-        return responsiveForNs.getAsLong();
+        return owner.responsiveForNs();
     }
 
     @Override
@@ -186,7 +192,7 @@ public final class OrderEntry extends QuietClient {
         if (request != null && request.type == MsgType.QUOTE_CANCEL) {
             quotes.onAllCancelled(request, result.repeat());
         } else if (request != null) {
-            writer.massCancelled(request, result);
+            writer.massCancelled(request.action.clientId, request.action.instrument, result);
         }
     }
 
@@ -297,9 +303,7 @@ public final class OrderEntry extends QuietClient {
             return;
         }
         request.action.refId.set(state.clientId);
-        Name name = context.server()
-                .sharedCaches
-                .name(request.action.account, request.action.instrument, request.firstId());
+        Name name = orders.sharedCaches.name(request.action.account, request.action.instrument, request.firstId());
         Order seen = orders.anyNamed(name);
         Order order = Order.asQueried(name, seen == null ? request.action.side : seen.side, status, state);
 
@@ -309,19 +313,18 @@ public final class OrderEntry extends QuietClient {
         } else if (status == OrderStatus.QUOTE) {
             refusals.invalid(request, "the ID is a quote's, which has no order status");
         } else {
-            writer.status(request, order, position);
+            writer.status(request.action.clientId, request.statusRequestId, order, position);
         }
     }
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        context.connection()
-                .logOut(
-                        switch (cause) {
-                            case TOO_SLOW -> "the client is not reading; log on again, and the reports are replayed";
-                            case OUTDATED -> RESUMED;
-                            default -> reason;
-                        });
+        owner.logOut(
+                switch (cause) {
+                    case TOO_SLOW -> "the client is not reading; log on again, and the reports are replayed";
+                    case OUTDATED -> RESUMED;
+                    default -> reason;
+                });
     }
 
     private void addInvalid(Request request) {

@@ -1,10 +1,10 @@
 package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import halyard.fix.orders.Refusals.Invalid;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.Tag;
+import halyard.fix.wire.Values;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.CallKind;
@@ -25,14 +25,8 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Reads what an order or a replace asks for. It throws {@link Malformed} or {@link Invalid}. */
-public final class OrderFields {
-    // Values of OrdType.
-    public static final char MARKET = '1';
-    public static final char LIMIT = '2';
-    public static final char STOP = '3';
-    public static final char STOP_LIMIT = '4';
-    // Values of TimeInForce.
-    public static final char GOOD_TILL_DATE = '6';
+final class OrderFields {
+
     private static final Map<Character, CallKind> FOR_AN_AUCTION = Map.of('2', CallKind.OPENING, '7', CallKind.CLOSING);
 
     // What FIX doesn't allow gets a Reject. What only the venue doesn't allow is refused as an order.
@@ -57,7 +51,7 @@ public final class OrderFields {
         requireWellFormed(action);
         String problem = action.hasTerms() ? action.terms().problem(action, nowMicros) : null;
         if (problem != null) {
-            throw new Invalid(Refusals.OTHER, problem);
+            throw new Invalid(Invalid.OTHER, problem);
         }
     }
 
@@ -84,17 +78,17 @@ public final class OrderFields {
     }
 
     private static OrderTerms readSizeAndTerms(FIXMessage message, char type, Action action, Instrument instrument) {
-        boolean market = type == MARKET || type == STOP;
+        boolean market = type == Values.MARKET || type == Values.STOP;
         action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
         if (market && isAboveZero(message, Tag.PRICE)) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a market order takes no Price but 0");
+            throw new Invalid(Invalid.UNSUPPORTED_TERMS, "a market order takes no Price but 0");
         }
         action.price = market ? Action.MARKET_PRICE : steps(message, Tag.PRICE, "Price", instrument.tick());
         var terms = new OrderTerms();
-        if (type == STOP || type == STOP_LIMIT) {
+        if (type == Values.STOP || type == Values.STOP_LIMIT) {
             terms.stopPrice = steps(message, Tag.STOP_PX, "StopPx", instrument.tick());
         } else if (isAboveZero(message, Tag.STOP_PX)) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "StopPx needs OrdType 3 (stop) or 4 (stop limit)");
+            throw new Invalid(Invalid.UNSUPPORTED_TERMS, "StopPx needs OrdType 3 (stop) or 4 (stop limit)");
         }
         if (Fields.has(message, Tag.MAX_FLOOR)) {
             terms.peak = steps(message, Tag.MAX_FLOOR, "MaxFloor", instrument.lot());
@@ -108,7 +102,7 @@ public final class OrderFields {
                 : '1';
         terms.auctionKind = FOR_AN_AUCTION.get(life);
         terms.auctionOnly = terms.auctionKind != null;
-        terms.expiresMicros = expiry(message, life == GOOD_TILL_DATE);
+        terms.expiresMicros = expiry(message, life == Values.GOOD_TILL_DATE);
         return terms;
     }
 
@@ -116,7 +110,7 @@ public final class OrderFields {
         boolean hasTime = Fields.has(message, Tag.EXPIRE_TIME);
         boolean hasDate = Fields.has(message, Tag.EXPIRE_DATE);
         if (isDue ? hasTime == hasDate : hasTime || hasDate) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "TimeInForce 6 goes with either ExpireTime or ExpireDate");
+            throw new Invalid(Invalid.UNSUPPORTED_TERMS, "TimeInForce 6 goes with either ExpireTime or ExpireDate");
         }
         if (!isDue) {
             return OrderTerms.NEVER;
@@ -153,7 +147,7 @@ public final class OrderFields {
         }
         choice(message, Tag.EXEC_INST, "6", "ExecInst can only be 6 (post-only)");
         if (!asked.mayRest()) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a post-only order can't be IOC or FOK");
+            throw new Invalid(Invalid.UNSUPPORTED_TERMS, "a post-only order can't be IOC or FOK");
         }
         return asked.isForTheDay() ? TimeInForce.DAY_POST : TimeInForce.POST;
     }
@@ -161,14 +155,14 @@ public final class OrderFields {
     private static char choice(FIXMessage message, int tag, String allowed, String rule) {
         CharSequence value = Fields.required(message, tag);
         if (value.length() != 1 || allowed.indexOf(value.charAt(0)) < 0) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, rule);
+            throw new Invalid(Invalid.UNSUPPORTED_TERMS, rule);
         }
         return value.charAt(0);
     }
 
     /** Never 0, which as a price would mean a market order. */
     static long steps(FIXMessage message, int tag, String name, Step step) {
-        int reason = tag == Tag.PRICE || tag == Tag.STOP_PX ? Refusals.OTHER : Refusals.WRONG_QUANTITY;
+        int reason = tag == Tag.PRICE || tag == Tag.STOP_PX ? Invalid.OTHER : Invalid.WRONG_QUANTITY;
         try {
             long count = step.count(Fields.required(message, tag).toString());
             if (count == 0) {
@@ -188,7 +182,7 @@ public final class OrderFields {
     static void requireWellFormed(Action action) {
         String problem = action.problem();
         if (problem != null) {
-            throw new Invalid(Refusals.OTHER, problem);
+            throw new Invalid(Invalid.OTHER, problem);
         }
     }
 }

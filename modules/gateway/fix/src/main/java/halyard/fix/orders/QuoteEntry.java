@@ -82,14 +82,14 @@ final class QuoteEntry {
 
     void onSetback(String cause, int afterMs) {
         isAnswered = true;
-        reason = Refusals.OTHER;
+        reason = Invalid.OTHER;
         retryCause = cause;
         retryAfterMs = afterMs;
     }
 
     void write(Draft out) {
         out.put(Tag.QUOTE_ENTRY_ID, id).put(Tag.SYMBOL, symbol);
-        if (reason != 0 && reason != Refusals.OTHER) {
+        if (reason != 0 && reason != Invalid.OTHER) {
             out.put(Tag.QUOTE_ENTRY_REJECT_REASON, reason);
         }
         if (bid != null && offer != null) {

@@ -1,7 +1,6 @@
 package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import halyard.fix.orders.Refusals.Invalid;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.Tag;
@@ -68,10 +67,10 @@ final class QuoteReader {
             String problem = quote.problem();
             if (problem != null) {
                 long offer = quote.terms().offerPrice;
-                entry.onInvalid(offer > 0 && quote.price >= offer ? QuoteEntry.WRONG_SPREAD : Refusals.OTHER, problem);
+                entry.onInvalid(offer > 0 && quote.price >= offer ? QuoteEntry.WRONG_SPREAD : Invalid.OTHER, problem);
             }
         } catch (Invalid e) {
-            if (e.reason == Refusals.MAYBE_LISTED) {
+            if (e.reason == Invalid.MAYBE_LISTED) {
                 entry.onSetback(RejectCause.UNREACHABLE.name(), Refusals.RETRY_AFTER_MS);
             } else {
                 entry.onInvalid(e.reason, e.text);
@@ -82,7 +81,7 @@ final class QuoteReader {
     /** A side that is left out is removed. A price alone is more likely a mistake. */
     private long size(Span entry, int tag, int priceTag, Instrument instrument) {
         if (find(entry, tag) < 0 && find(entry, priceTag) >= 0) {
-            throw new Invalid(Refusals.OTHER, "a side's price needs its size");
+            throw new Invalid(Invalid.OTHER, "a side's price needs its size");
         }
         return count(entry, tag, instrument.lot());
     }
@@ -93,7 +92,7 @@ final class QuoteReader {
             return index < 0 ? 0 : step.count(message.valueAt(index).toString());
         } catch (IllegalArgumentException e) {
             throw new Invalid(
-                    tag == Tag.BID_PX || tag == Tag.OFFER_PX ? QuoteEntry.WRONG_PRICE : Refusals.OTHER,
+                    tag == Tag.BID_PX || tag == Tag.OFFER_PX ? QuoteEntry.WRONG_PRICE : Invalid.OTHER,
                     "tag " + tag + ": " + e.getMessage());
         }
     }

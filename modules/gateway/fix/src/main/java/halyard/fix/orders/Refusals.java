@@ -20,15 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the answers to requests that were not sequenced. */
 public final class Refusals {
-    // Values of OrdRejReason.
-    static final int UNKNOWN_SYMBOL = 1;
-    public static final int UNKNOWN_ORDER = 5;
-    static final int UNSUPPORTED_TERMS = 11;
-    static final int WRONG_QUANTITY = 13;
-    static final int UNKNOWN_ACCOUNT = 15;
-    static final int OTHER = 99;
-    /** Not one of them: the request gets a retryable reject. */
-    static final int MAYBE_LISTED = -1;
 
     static final int RETRY_AFTER_MS = 20;
     static final String IN_DOUBT = "IN_DOUBT";
@@ -37,20 +28,6 @@ public final class Refusals {
     private static final int BUSINESS_OTHER = 0;
     public static final int UNSUPPORTED_TYPE = 3;
     private static final int NOT_AVAILABLE = 4;
-
-    /** A request that can be read, but is wrong. */
-    static final class Invalid extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        final int reason;
-        final String text;
-
-        Invalid(int reason, String text) {
-            super(null, null, false, false);
-            this.reason = reason;
-            this.text = text;
-        }
-    }
 
     private final SessionContext context;
     private final Sender sender;
@@ -87,7 +64,7 @@ public final class Refusals {
 
     /** The message has the fields that its type requires. */
     void invalid(FIXMessage message, long number, Invalid problem) {
-        if (problem.reason == MAYBE_LISTED) {
+        if (problem.reason == Invalid.MAYBE_LISTED) {
             retry(message, number, RejectCause.UNREACHABLE, problem.text);
             return;
         }
@@ -101,7 +78,7 @@ public final class Refusals {
                 RequestReader.isResubmission(message) || context.logon().follows(number, type);
         boolean namesAnOrder =
                 Echo.amends(type) || type == MsgType.STATUS_REQUEST || (type == MsgType.NEW_ORDER && mayHaveBeenTaken);
-        if (namesAnOrder && (problem.reason == UNKNOWN_SYMBOL || problem.reason == UNKNOWN_ACCOUNT)) {
+        if (namesAnOrder && (problem.reason == Invalid.UNKNOWN_SYMBOL || problem.reason == Invalid.UNKNOWN_ACCOUNT)) {
             // The order that was meant can't be found and may be live, and only this answer needs no OrdStatus.
             invalidWithNoStatus(number, type, Fields.required(message, Tag.CL_ORD_ID), problem.text);
             return;
@@ -184,7 +161,7 @@ public final class Refusals {
                 .put(Tag.CL_ORD_ID, Fields.required(message, Tag.CL_ORD_ID))
                 .put(Tag.MASS_CANCEL_REQUEST_TYPE, Fields.required(message, Tag.MASS_CANCEL_REQUEST_TYPE))
                 .put(Tag.MASS_CANCEL_RESPONSE, 0)
-                .put(Tag.MASS_CANCEL_REJECT_REASON, problem.reason == UNKNOWN_SYMBOL ? 1 : 0);
+                .put(Tag.MASS_CANCEL_REJECT_REASON, problem.reason == Invalid.UNKNOWN_SYMBOL ? 1 : 0);
     }
 
     private Draft invalidAboutOrder(Echo echo, long number, Invalid problem, char status) {
@@ -195,7 +172,7 @@ public final class Refusals {
                     .put(Tag.ORIG_CL_ORD_ID, echo.origClOrdId())
                     .put(Tag.ORDER_SYMBOL, echo.symbol())
                     .put(Tag.CXL_REJ_RESPONSE_TO, type == MsgType.CANCEL ? 1 : 2)
-                    .put(Tag.CXL_REJ_REASON, OTHER);
+                    .put(Tag.CXL_REJ_REASON, Invalid.OTHER);
         } else {
             boolean query = type == MsgType.STATUS_REQUEST;
             out = begin(MsgType.EXECUTION_REPORT, number)

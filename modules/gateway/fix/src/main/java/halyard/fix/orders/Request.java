@@ -13,22 +13,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A client's message, from when it is read until it is answered. */
-public final class Request {
-    record Flaw(Refusals.Invalid problem, Echo echo) {}
+final class Request {
+    record Flaw(Invalid problem, Echo echo) {}
 
     /** Its MsgSeqNum, which is also its name in the core. */
     final long number;
 
     final char type;
     /** For a status request, the client ID is the one asked about. {@code refId} becomes the order's first ID, once that is known. */
-    public final Action action = new Action();
+    final Action action = new Action();
 
     /** The ID by which it names an order: any of that order's chain. */
     @Nullable
     ClientId namedId;
 
     @Nullable
-    public String statusRequestId;
+    String statusRequestId;
 
     @Nullable
     MassCancel massCancel;

@@ -1,12 +1,12 @@
 package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import halyard.fix.orders.Refusals.Invalid;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.fix.wire.Values;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.session.ChainRoots;
 import halyard.orders.Action;
@@ -21,11 +21,7 @@ import halyard.venue.Instrument;
  * Reads a client's request. It throws {@link Malformed} or {@link Invalid} for one that must not be sent on, unless its
  * refusal could be about an order that exists. That one is returned with a {@link Request#flaw}.
  */
-public final class RequestReader {
-
-    // Values of MassCancelRequestType.
-    public static final char ONE_INSTRUMENT = '1';
-    public static final char ALL_INSTRUMENTS = '7';
+final class RequestReader {
 
     private static final int[] REQUIRED = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL};
 
@@ -118,18 +114,18 @@ public final class RequestReader {
     }
 
     private MassCancel readMassCancel(FIXMessage message, Action action) {
-        boolean one = Fields.oneOf(message, Tag.MASS_CANCEL_REQUEST_TYPE, "17") == ONE_INSTRUMENT;
+        boolean one = Fields.oneOf(message, Tag.MASS_CANCEL_REQUEST_TYPE, "17") == Values.ONE_INSTRUMENT;
         readClOrdId(message, action.clientId);
         if (!one
                 && Fields.has(message, Tag.SYMBOL)
                 && !Fields.required(message, Tag.SYMBOL).contentEquals("[N/A]")) {
-            throw new Invalid(Refusals.OTHER, "MassCancelRequestType 7 (all) takes no Symbol; 1 does");
+            throw new Invalid(Invalid.OTHER, "MassCancelRequestType 7 (all) takes no Symbol; 1 does");
         }
         action.instrument = one ? readInstrument(message).id() : 0;
         boolean namesSession = Fields.has(message, Tag.ORDER_SESSION);
         if (Fields.has(message, Tag.ACCOUNT)) {
             if (namesSession) {
-                throw new Invalid(Refusals.OTHER, "a mass cancel takes Account or OrderSession, not both");
+                throw new Invalid(Invalid.OTHER, "a mass cancel takes Account or OrderSession, not both");
             }
             return MassCancel.ofAccount(readAccount(message), action.instrument, action.clientId);
         }
@@ -137,7 +133,7 @@ public final class RequestReader {
                 ? Fields.number(message, Tag.ORDER_SESSION)
                 : context.logon().session();
         if (session > SessionKey.MAX_NUMBER) {
-            throw new Invalid(Refusals.OTHER, "OrderSession must be 1 to 65535, or 0 for the whole firm");
+            throw new Invalid(Invalid.OTHER, "OrderSession must be 1 to 65535, or 0 for the whole firm");
         }
         return session == 0
                 ? MassCancel.ofFirm(action.instrument, action.clientId)
@@ -148,7 +144,7 @@ public final class RequestReader {
         long account = Fields.numberOrNegative(Fields.required(message, Tag.ACCOUNT));
         if (account > Integer.MAX_VALUE
                 || !context.core().belongsTo(context.login().firm(), (int) account)) {
-            throw new Invalid(Refusals.UNKNOWN_ACCOUNT, "the account is not the firm's");
+            throw new Invalid(Invalid.UNKNOWN_ACCOUNT, "the account is not the firm's");
         }
         return (int) account;
     }
@@ -160,17 +156,17 @@ public final class RequestReader {
     Instrument instrumentOf(String symbol) {
         Instrument instrument = context.core().instruments().bySymbol(symbol);
         if (instrument == null && !context.core().knowsAllListings()) {
-            throw new Invalid(Refusals.MAYBE_LISTED, "this gateway can't tell yet whether the symbol is listed");
+            throw new Invalid(Invalid.MAYBE_LISTED, "this gateway can't tell yet whether the symbol is listed");
         }
         if (instrument == null) {
-            throw new Invalid(Refusals.UNKNOWN_SYMBOL, "there is no such instrument");
+            throw new Invalid(Invalid.UNKNOWN_SYMBOL, "there is no such instrument");
         }
         return instrument;
     }
 
     static void readClOrdId(FIXMessage message, ClientId id) {
         if (!Fields.readId(message, Tag.CL_ORD_ID, id)) {
-            throw new Invalid(Refusals.OTHER, "ClOrdID" + ID_RULE);
+            throw new Invalid(Invalid.OTHER, "ClOrdID" + ID_RULE);
         }
     }
 
@@ -185,7 +181,7 @@ public final class RequestReader {
         readClOrdId(message, action.clientId);
         if (!namesAnId) {
             throw new Invalid(
-                    Refusals.OTHER, (referenceTag == Tag.ORIG_CL_ORD_ID ? "OrigClOrdID" : "FirstClOrdID") + ID_RULE);
+                    Invalid.OTHER, (referenceTag == Tag.ORIG_CL_ORD_ID ? "OrigClOrdID" : "FirstClOrdID") + ID_RULE);
         }
         if (request.type == MsgType.REPLACE) {
             request.terms = OrderFields.readReplace(message, action, instrument);

@@ -173,7 +173,7 @@ public final class Requests {
 
     public void answerOverdue() {
         delayed.removeIf(request -> {
-            boolean overdue = context.server().loop.nanoTime() > request.deadline.answerByNs();
+            boolean overdue = context.loop().nanoTime() > request.deadline.answerByNs();
             if (overdue && take(request.number) != null) {
                 refusals.inDoubt(request);
             }
@@ -306,7 +306,7 @@ public final class Requests {
         Request follows = request.follows;
         boolean held = request.isCancel()
                 && (unresolved || !shard.isStarted() || (follows != null && !follows.released))
-                && context.server().loop.nanoTime() < request.deadline.answerByNs() - LAST_CALL_NS;
+                && context.loop().nanoTime() < request.deadline.answerByNs() - LAST_CALL_NS;
         if (held || (!ready && !hopeless && waitedNs < WAIT_LIMIT_NS)) {
             return true;
         }

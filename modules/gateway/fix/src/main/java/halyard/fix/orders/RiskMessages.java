@@ -1,7 +1,6 @@
 package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import halyard.fix.orders.Refusals.Invalid;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
@@ -99,7 +98,7 @@ record RiskMessages(
                     ? lot.count(Fields.required(message, tag).toString())
                     : RiskChange.UNLIMITED;
         } catch (IllegalArgumentException e) {
-            throw new Invalid(Refusals.WRONG_QUANTITY, "tag " + tag + ": " + e.getMessage());
+            throw new Invalid(Invalid.WRONG_QUANTITY, "tag " + tag + ": " + e.getMessage());
         }
     }
 

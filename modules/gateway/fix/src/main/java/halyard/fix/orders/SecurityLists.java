@@ -87,7 +87,7 @@ public final class SecurityLists {
         if (unfinished.isEmpty() && subscription != null && toldVersion != listed.version()) {
             queueNews(subscription);
         }
-        while (!unfinished.isEmpty() && context.connection().outbox.backlog() < MAX_BACKLOG) {
+        while (!unfinished.isEmpty() && context.sender().outbox.backlog() < MAX_BACKLOG) {
             Answer answer = unfinished.element();
             sendNext(answer);
             if (answer.sent == answer.instruments.size()) {

@@ -118,7 +118,7 @@ final class SecurityStatuses {
             answered = true;
             refusals.retryQuery(number, MsgType.SECURITY_STATUS_REQUEST, id, cause, trySite);
             if (subscribers.remove(instrument.id(), this)) {
-                context.server().stir(this::unsubscribe);
+                context.thread().stir(this::unsubscribe);
             }
         }
 

@@ -13,9 +13,8 @@ record Terms(
         boolean statesSelfTrade,
         OrderTerms stated,
         Echo echo) {
-    static Refusals.Invalid problem() {
-        return new Refusals.Invalid(
-                Refusals.UNSUPPORTED_TERMS, "a replace can change only Price and OrderQty, and StopPx");
+    static Invalid problem() {
+        return new Invalid(Invalid.UNSUPPORTED_TERMS, "a replace can change only Price and OrderQty, and StopPx");
     }
 
     boolean fit(Side orderSide, TimeInForce had, OrderTerms terms) {

@@ -42,7 +42,7 @@ final class TermsCheck {
             return;
         }
         Action action = replace.action;
-        Name name = context.server().sharedCaches.name(action.account, action.instrument, naming.earliestId());
+        Name name = orders.sharedCaches.name(action.account, action.instrument, naming.earliestId());
         Order known = orders.anyNamed(name);
         Request first = unanswered.apply(name);
         Action coming = first != null && first.action.kind == ActionKind.NEW ? first.action : null;
@@ -66,14 +66,14 @@ final class TermsCheck {
                 end(replace, terms, fits);
             });
             if (replace.resubmission) {
-                context.server().stir(() -> passIfRepeat(replace, terms));
+                context.thread().stir(() -> passIfRepeat(replace, terms));
             }
         }
     }
 
     /** A reference that is still on its way means nothing yet, but is likely to mean what its root does. */
     private Naming questionOf(Action scope, Naming naming) {
-        Name reference = context.server().sharedCaches.name(scope.account, scope.instrument, naming.reference);
+        Name reference = orders.sharedCaches.name(scope.account, scope.instrument, naming.reference);
         return unanswered.apply(reference) == null ? naming : Naming.of(naming.earliestId());
     }
 

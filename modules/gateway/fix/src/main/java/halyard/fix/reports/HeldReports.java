@@ -6,7 +6,6 @@ import halyard.fix.reports.PastOrder.Lack;
 import halyard.fix.reports.ReportWriter.Delivery;
 import halyard.fix.resume.Marks;
 import halyard.fix.session.SessionContext;
-import halyard.fix.session.SharedCaches;
 import halyard.gateway.base.FairPlaces;
 import halyard.gateway.orders.Name;
 import halyard.gateway.uplink.BustLookup;
@@ -99,7 +98,7 @@ public final class HeldReports {
         this.queries = queries;
         this.pastOrders = pastOrders;
         this.outlet = outlet;
-        sharedCaches = context.server().sharedCaches;
+        sharedCaches = orders.sharedCaches;
         places = sharedCaches.heldReports;
         firm = context.login().firm().id();
         byShard = Stream.generate(ArrayDeque<Held>::new)

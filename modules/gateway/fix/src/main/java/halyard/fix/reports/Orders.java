@@ -1,7 +1,6 @@
 package halyard.fix.reports;
 
 import halyard.fix.session.SessionContext;
-import halyard.fix.session.SharedCaches;
 import halyard.gateway.orders.Name;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,16 +11,18 @@ import org.jspecify.annotations.Nullable;
  * an order ended. It may forget any of them, so no answer depends on what it has.
  */
 public final class Orders {
+    public final SharedCaches sharedCaches;
+
     private final SessionContext context;
     private final int firm;
-    private final SharedCaches sharedCaches;
+
     /** By their first IDs, oldest first. Another session may have ended some. */
     private final Map<Name, Order> open = new LinkedHashMap<>();
 
-    public Orders(SessionContext context) {
+    public Orders(SessionContext context, SharedCaches sharedCaches) {
         this.context = context;
         firm = context.login().firm().id();
-        sharedCaches = context.server().sharedCaches;
+        this.sharedCaches = sharedCaches;
     }
 
     /** By any of its IDs, open or not. Its quantities and status may be out of date. */

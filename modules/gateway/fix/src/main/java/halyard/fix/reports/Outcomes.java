@@ -5,6 +5,7 @@ import halyard.orders.Outcome;
 /** The venue's outcomes, in FIX's codes and in words. */
 public final class Outcomes {
     // Values of OrdRejReason.
+    static final int UNKNOWN_ORDER = 5;
     private static final int EXCHANGE_CLOSED = 2;
     private static final int EXCEEDS_LIMIT = 3;
     private static final int OTHER = 99;

@@ -1,15 +1,12 @@
 package halyard.fix.reports;
 
 import halyard.events.EventReader;
-import halyard.fix.orders.OrderFields;
-import halyard.fix.orders.Refusals;
-import halyard.fix.orders.Request;
-import halyard.fix.orders.RequestReader;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
+import halyard.fix.wire.Values;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -83,7 +80,7 @@ public final class ReportWriter {
 
     /** FIX would have 0, but a client drops every report with an ExecID that it has had. */
     public static String newStatusExecId(SessionContext context) {
-        RandomGenerator random = context.server().loop.random();
+        RandomGenerator random = context.loop().random();
         return "S-" + new UUID(random.nextLong(), random.nextLong());
     }
 
@@ -227,28 +224,27 @@ public final class ReportWriter {
         send(out, event, action.session, event.reportNumber);
     }
 
-    public void status(Request request, Order order, long position) {
+    public void status(ClientId askedId, @Nullable String requestId, Order order, long position) {
         delivery = Delivery.FIRST;
-        Draft out = execution(order, STATUS, newStatusExecId(context), request.action.clientId, "")
-                .put(Tag.POSITION, position);
+        Draft out =
+                execution(order, STATUS, newStatusExecId(context), askedId, "").put(Tag.POSITION, position);
         if (order.id == 0) {
-            out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER)
+            out.put(Tag.ORD_REJ_REASON, Outcomes.UNKNOWN_ORDER)
                     .put(Tag.TEXT, "this account and symbol have no order with this ID");
         }
-        if (request.statusRequestId != null) {
-            out.put(Tag.ORD_STATUS_REQ_ID, request.statusRequestId);
+        if (requestId != null) {
+            out.put(Tag.ORD_STATUS_REQ_ID, requestId);
         }
         sender.send();
     }
 
-    public void massCancelled(Request request, MassCancelResult result) {
-        int instrument = request.action.instrument;
-        char scope = instrument == 0 ? RequestReader.ALL_INSTRUMENTS : RequestReader.ONE_INSTRUMENT;
+    public void massCancelled(ClientId id, int instrument, MassCancelResult result) {
+        char scope = instrument == 0 ? Values.ALL_INSTRUMENTS : Values.ONE_INSTRUMENT;
         MassCancelResult.Shard first = result.shards().get(0);
         delivery = result.repeat() ? Delivery.REPEAT : Delivery.FIRST;
         Draft out = begin(MsgType.MASS_CANCEL_REPORT)
                 .put(Tag.ORDER_ID, "M" + first.shard() + "-" + first.start())
-                .put(Tag.CL_ORD_ID, request.action.clientId)
+                .put(Tag.CL_ORD_ID, id)
                 .putChar(Tag.MASS_CANCEL_REQUEST_TYPE, scope)
                 .putChar(Tag.MASS_CANCEL_RESPONSE, scope)
                 .put(Tag.TOTAL_AFFECTED_ORDERS, result.cancelled());
@@ -274,9 +270,9 @@ public final class ReportWriter {
         }
         boolean isStop = order.terms.hasStop();
         if (order.price == Action.MARKET_PRICE) {
-            out.putChar(Tag.ORD_TYPE, isStop ? OrderFields.STOP : OrderFields.MARKET);
+            out.putChar(Tag.ORD_TYPE, isStop ? Values.STOP : Values.MARKET);
         } else if (order.price != Order.UNKNOWN) {
-            out.putChar(Tag.ORD_TYPE, isStop ? OrderFields.STOP_LIMIT : OrderFields.LIMIT)
+            out.putChar(Tag.ORD_TYPE, isStop ? Values.STOP_LIMIT : Values.LIMIT)
                     .put(Tag.PRICE, instrument.tick(), order.price);
         }
         putTerms(out, order, instrument);
@@ -301,7 +297,7 @@ public final class ReportWriter {
             out.put(Tag.MAX_FLOOR, instrument.lot(), terms.peak);
         }
         if (terms.expiresMicros != OrderTerms.NEVER) {
-            out.putChar(Tag.TIME_IN_FORCE, OrderFields.GOOD_TILL_DATE).putTime(Tag.EXPIRE_TIME, terms.expiresMicros);
+            out.putChar(Tag.TIME_IN_FORCE, Values.GOOD_TILL_DATE).putTime(Tag.EXPIRE_TIME, terms.expiresMicros);
         }
         if (terms.selfTrade != SelfTradeMode.CANCEL_INCOMING) {
             out.put(Tag.SELF_TRADE_MODE, terms.selfTrade.ordinal() + 1);

@@ -3,7 +3,6 @@ package halyard.fix.reports;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fix.session.SessionContext;
-import halyard.fix.session.SharedCaches;
 import halyard.gateway.orders.Name;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;
@@ -35,7 +34,7 @@ public final class Reports {
     private final @Nullable Order[] repeatedTakers;
 
     public Reports(SessionContext context, Orders orders, ReportWriter writer) {
-        sharedCaches = context.server().sharedCaches;
+        sharedCaches = orders.sharedCaches;
         this.orders = orders;
         this.writer = writer;
         this.context = context;

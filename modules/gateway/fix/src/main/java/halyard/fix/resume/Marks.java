@@ -16,11 +16,6 @@ import org.jspecify.annotations.Nullable;
  * receipt for all that was sent before, and earns a mark on each shard that had anything to say.
  */
 public final class Marks {
-    /** How far a mark's ceiling is ahead of the messages' numbers. It grows with what a connection has sent. */
-    public static final long MIN_HEADROOM = 1 << 16;
-
-    /** A shard has no change to tell of, or has yet to answer. */
-    public static final long UNCHANGED = -1;
 
     private static final long MAX_HEADROOM = 1 << 22;
     private static final long PERIOD_NS = 1_000_000_000;
@@ -65,7 +60,7 @@ public final class Marks {
                 .mapToObj(shard -> new ShardCursor(context, session, shard, () -> ++steps))
                 .toList();
         askedNs = context.core().awakeNs();
-        openedNs = context.server().loop.nanoTime();
+        openedNs = context.loop().nanoTime();
         if (context.logon().dropCopy()) {
             Shard.findRank(
                     context.core().shards,
@@ -133,7 +128,7 @@ public final class Marks {
         return shards.stream().anyMatch(ShardCursor::knowsOfMissedReplay);
     }
 
-    /** The position that a shard's reports go on from, if a resume may have lost some, and otherwise {@link #UNCHANGED}. */
+    /** The position that a shard's reports go on from, if a resume may have lost some, and otherwise {@link ShardCursor#UNCHANGED}. */
     public long confirmedBeforeChange(int shard) {
         return shards.get(shard).confirmedBeforeChange();
     }
@@ -172,7 +167,7 @@ public final class Marks {
                 .mapToLong(ShardCursor::firstNumber)
                 .reduce(context.logon().firstNumberOfAnswers(0), Math::max);
         sentReports.forgetBefore(firstNumber);
-        ceiling = firstNumber + MIN_HEADROOM;
+        ceiling = firstNumber + ShardCursor.MIN_HEADROOM;
         isBehindGap = context.logon().hidesNextExpected()
                 && firstNumber > context.logon().number();
         return firstNumber;
@@ -184,7 +179,7 @@ public final class Marks {
      */
     public void keepCeilingAhead() {
         long next = context.sender().nextNumber();
-        long headroom = Math.min(MAX_HEADROOM, MIN_HEADROOM + next - firstNumber);
+        long headroom = Math.min(MAX_HEADROOM, ShardCursor.MIN_HEADROOM + next - firstNumber);
         if (ceiling - next < headroom / 2) {
             ceiling = next + headroom;
         }
@@ -239,8 +234,7 @@ public final class Marks {
         }
         if (!hasRejectedAReport) {
             hasRejectedAReport = true;
-            context.server()
-                    .loop
+            context.loop()
                     .log("FIX session " + context.logon().senderCompId() + " of "
                             + context.login().firm().name()
                             + " has rejected a report, which comes again at its next logon");
@@ -279,7 +273,7 @@ public final class Marks {
     public void finishWithdrawals() {
         shards.stream().filter(ShardCursor::owesWithdrawal).forEach(shard -> shard.advance(false));
         if (owesWithdrawal()) {
-            context.server().stir(this::finishWithdrawals);
+            context.thread().stir(this::finishWithdrawals);
         }
     }
 
@@ -321,7 +315,7 @@ public final class Marks {
                 found.stream().mapToLong(MarkStore.Stored::turn).max().orElse(Turn.NONE);
         long turn = rank() != 0
                 ? Turn.ofRank(rank())
-                : Turn.after(highestTurn, context.server().loop.random());
+                : Turn.after(highestTurn, context.loop().random());
         origin = Origin.of(context.logon(), found, areAllSearched(), isNew, turn);
         shards.forEach(shard -> shard.begin(origin()));
     }

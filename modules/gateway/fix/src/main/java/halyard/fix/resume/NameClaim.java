@@ -1,9 +1,7 @@
 package halyard.fix.resume;
 
 import halyard.adapter.QuietClient;
-import halyard.fix.FixServer;
-import halyard.fix.session.Connection;
-import halyard.fix.session.FixSession;
+import halyard.fix.session.FixThread;
 import halyard.fix.session.Logon;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
@@ -14,6 +12,7 @@ import halyard.gateway.session.Session;
 import halyard.orders.SessionKey;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
@@ -28,8 +27,8 @@ public final class NameClaim extends QuietClient {
     /** Numbered names hash to runs, so a name may be hundreds of numbers from its first. */
     private static final int MAX_AT_ONCE = 64;
 
-    private final FixServer server;
-    private final Connection connection;
+    private final FixThread thread;
+    private final Consumer<String> logOut;
     private final GatewayCore core;
 
     private final Logon logon;
@@ -44,11 +43,10 @@ public final class NameClaim extends QuietClient {
     private boolean stirred;
     private boolean ended;
 
-    public NameClaim(
-            FixServer server, Connection connection, GatewayCore core, Login login, Logon logon, IntConsumer onNumber) {
-        this.server = server;
-        this.connection = connection;
-        this.core = core;
+    public NameClaim(FixThread thread, Login login, Logon logon, IntConsumer onNumber, Consumer<String> logOut) {
+        this.thread = thread;
+        this.logOut = logOut;
+        core = thread.core;
 
         this.logon = logon;
         this.onNumber = onNumber;
@@ -76,13 +74,13 @@ public final class NameClaim extends QuietClient {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        connection.logOut(reason);
+        logOut.accept(reason);
     }
 
     private void stir() {
         if (!stirred) {
             stirred = true;
-            server.stir(this::advance);
+            thread.stir(this::advance);
         }
     }
 
@@ -93,15 +91,15 @@ public final class NameClaim extends QuietClient {
                 close();
                 onNumber.accept(numberAt(taken));
             } else if (logon.session() != 0) {
-                connection.logOut(NumberOwner.refusalOf(logon.session()));
+                logOut.accept(NumberOwner.refusalOf(logon.session()));
             } else if (++taken == NUMBERS) {
-                connection.logOut("the firm has used " + NUMBERS + " names; use one of them, or a number");
+                logOut.accept("the firm has used " + NUMBERS + " names; use one of them, or a number");
             }
         }
         if (!ended && claims.element().awaitsNotes()) {
-            connection.logOut(FormerNotes.UNCOPIED);
-        } else if (!ended && core.awakeNs() - startedNs > FixSession.LOGON_LIMIT_NS) {
-            connection.logOut("the shard that keeps sessions' names has not answered; log on again");
+            logOut.accept(FormerNotes.UNCOPIED);
+        } else if (!ended && core.awakeNs() - startedNs > Logon.LIMIT_NS) {
+            logOut.accept("the shard that keeps sessions' names has not answered; log on again");
         }
     }
 

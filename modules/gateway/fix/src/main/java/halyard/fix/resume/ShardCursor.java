@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * the last, and leaves a new session with one before its first order. The reports then start from that mark.
  */
 public final class ShardCursor {
+    /** How far a mark's ceiling is ahead of the messages' numbers. It grows with what a connection has sent. */
+    public static final long MIN_HEADROOM = 1 << 16;
+
+    /** A shard has no change to tell of, or has yet to answer. */
+    public static final long UNCHANGED = -1;
+
     /** How stale an idle session's mark gets. */
     private static final long MAX_IDLE_POSITIONS = 2_000_000;
 
@@ -130,7 +136,7 @@ public final class ShardCursor {
     }
 
     long confirmedBeforeChange() {
-        return atLogon != null && atLogon.changeUntold() ? atLogon.position() : Marks.UNCHANGED;
+        return atLogon != null && atLogon.changeUntold() ? atLogon.position() : UNCHANGED;
     }
 
     public boolean isStarted() {
@@ -414,7 +420,7 @@ public final class ShardCursor {
         atLogon = new Mark(
                 start.position(),
                 from.firstUnanswered(),
-                firstNumber + Marks.MIN_HEADROOM,
+                firstNumber + MIN_HEADROOM,
                 changed,
                 replaysAll ? from.replays() : mark.replays(),
                 writer,

@@ -7,7 +7,7 @@ import halyard.gateway.session.Session;
 import java.util.Arrays;
 
 /** Tells a client with cancel-on-disconnect of each shard that has not confirmed it, and again once that shard has. */
-final class GuardNews {
+public final class GuardNews {
     /** Longer than a takeover, which loses no guard. */
     private static final long PATIENCE_NS = 2_000_000_000L;
 
@@ -18,7 +18,7 @@ final class GuardNews {
     private final long[] lackedSinceNs;
     private final boolean[] isToldOfLack;
 
-    GuardNews(Session session, int shardCount) {
+    public GuardNews(Session session, int shardCount) {
         this.session = session;
         lackedSinceNs = new long[shardCount];
         isToldOfLack = new boolean[shardCount];
@@ -26,7 +26,7 @@ final class GuardNews {
     }
 
     /** Returns whether it must look again soon. */
-    boolean send(Sender sender, long nowNs) {
+    public boolean send(Sender sender, long nowNs) {
         boolean lacksAny = false;
         for (int shard = 0; session.graceMs != 0 && shard < isToldOfLack.length; shard++) {
             boolean lacks = !session.tenure.isGuardedOn(shard);

@@ -14,7 +14,7 @@ public final class HeldMessages {
     public static final int MAX_BYTES = 256 << 10;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Held(long number, byte[] frame, Deadline deadline) {}
+    public record Held(long number, byte[] frame, Deadline deadline) {}
 
     private final NavigableMap<Long, Held> byNumber = new TreeMap<>();
     private int bytes;

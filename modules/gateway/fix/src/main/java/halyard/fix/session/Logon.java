@@ -2,7 +2,6 @@ package halyard.fix.session;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
-import halyard.fix.FixServer;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
@@ -33,6 +32,9 @@ public record Logon(
         long nextExpected,
         boolean replaysAll,
         long graceMs) {
+    /** How long the gateway may take to answer one. */
+    public static final long LIMIT_NS = 4_000_000_000L;
+
     static final String ORDERS = "HALYARD";
     public static final String DROP_COPY = "HALYARD-COPY";
 
@@ -41,7 +43,7 @@ public record Logon(
     private static final Pattern NAME = Pattern.compile("[ -~]{1,32}");
 
     /** {@code knownKey} is that of the session which this Logon resets, if any. */
-    static Logon read(FIXMessage message, @Nullable String knownKey) {
+    public static Logon read(FIXMessage message, @Nullable String knownKey) {
         require(MsgType.of(message) == MsgType.LOGON, Tag.MSG_TYPE, "must be A (Logon) in the first message");
         FIXValue target = Fields.required(message, Tag.TARGET_COMP_ID);
         require(
@@ -93,22 +95,22 @@ public record Logon(
     }
 
     /** Uses the names and the number that the client expects, as far as they can be told, so that it reads a refusal. */
-    static Sender senderTo(@Nullable FIXMessage message, FixServer server, Outbox outbox) {
+    public static Sender senderTo(@Nullable FIXMessage message, FixThread thread, Outbox outbox) {
         FIXValue expected = message == null ? null : message.valueOf(Tag.NEXT_EXPECTED_MSG_SEQ_NUM);
         return new Sender(
-                server.loop,
-                server.draft,
+                thread.loop,
+                thread.draft,
                 outbox,
                 compId(message, Tag.TARGET_COMP_ID, ORDERS),
                 compId(message, Tag.SENDER_COMP_ID, "UNKNOWN"),
                 expected == null ? 1 : Math.max(1, Fields.numberOrNegative(expected)));
     }
 
-    boolean isNamed() {
+    public boolean isNamed() {
         return !senderCompId.matches("0*" + session);
     }
 
-    Logon withSession(int found) {
+    public Logon withSession(int found) {
         return new Logon(
                 key,
                 senderCompId,
@@ -140,7 +142,7 @@ public record Logon(
         return number > 1 && nextExpected > 0 ? nextExpected : Long.MAX_VALUE;
     }
 
-    String targetCompId() {
+    public String targetCompId() {
         return dropCopy ? DROP_COPY : ORDERS;
     }
 

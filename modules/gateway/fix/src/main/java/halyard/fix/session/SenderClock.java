@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Tells from SendingTime how long a connection's message was on its way, beyond the quickest trip so far. The client's
  * clock may be wrong by any amount, and may be set back: the answer to a TestRequest then shows what it reads now.
  */
-final class SenderClock {
+public final class SenderClock {
     /** Two clocks drift apart by less than one part in this many. */
     private static final long DRIFT_PARTS = 1000;
     /** A first SendingTime that is further off than this may be a constant, until it is seen to change. */
@@ -59,7 +59,7 @@ final class SenderClock {
     }
 
     /** Call it for each message, from the Logon on. */
-    void onMessage(FIXMessage message) {
+    public void onMessage(FIXMessage message) {
         FIXValue value = message.valueOf(Tag.SENDING_TIME);
         if (useless || value == null) {
             sentNs = NEVER;
@@ -85,8 +85,7 @@ final class SenderClock {
     }
 
     /** Returns the ID of a TestRequest to send now, if that message was late and none has lately gone unanswered. */
-    @Nullable
-    String question() {
+    public @Nullable String question() {
         boolean isOut = askedNs != NEVER && offsetAtNs - askedNs < ASK_AGAIN_NS;
         if (isOut || !isTelling() || offsetAtNs - (sentNs + offsetNs + resolutionNs) < NOTABLE_NS) {
             return null;
@@ -96,7 +95,7 @@ final class SenderClock {
     }
 
     /** The answer left the client after the question left here, however long it then took. */
-    void onTestAnswered(CharSequence id) {
+    public void onTestAnswered(CharSequence id) {
         if (askedNs != NEVER && ("clock-" + questions).contentEquals(id)) {
             useless = sentNs == NEVER || askedNs - textSinceNs > resolutionNs + NOTABLE_NS;
             offsetNs = useless ? offsetNs : Math.max(offsetNs, askedNs - sentNs);

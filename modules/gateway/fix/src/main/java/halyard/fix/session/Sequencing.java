@@ -1,7 +1,6 @@
 package halyard.fix.session;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import halyard.fix.FixServer;
 import halyard.fix.session.HeldMessages.Held;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Header;
@@ -15,13 +14,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** FIX's rules for message numbers: gaps, duplicates, resets and resends. */
-final class Sequencing {
+public final class Sequencing {
     private static final long ASK_AGAIN_NS = 2_000_000_000L;
     private static final long RESEND_COST_NS = 100_000_000;
     private static final long RESEND_BURST_NS = 20 * RESEND_COST_NS;
 
     /** Hears what the client says it lacks. */
-    interface Listener {
+    public interface Listener {
         /** Before the messages from {@code first} on are sent again. Returns false if a gap fill would hide reports. */
         boolean onResendRequest(long first);
 
@@ -30,9 +29,11 @@ final class Sequencing {
 
         /** Logs the client out, once the next logon would replay what it has asked for. */
         void dismiss(String reason);
+
+        void logOut(String reason);
     }
 
-    private final Connection connection;
+    private final Arrivals arrivals;
     private final Sender sender;
     private final MessageReader reader;
     private final HeldMessages held = new HeldMessages();
@@ -49,20 +50,20 @@ final class Sequencing {
     private long progressNs;
     private long resendsPaidNs;
 
-    Sequencing(Connection connection, FixServer server, Listener listener) {
+    public Sequencing(SessionContext context, Arrivals arrivals, Listener listener) {
         this.listener = listener;
-        this.connection = connection;
-        sender = connection.sender();
-        reader = server.reader;
-        sentReader = server.sentReader;
+        this.arrivals = arrivals;
+        sender = context.sender();
+        reader = context.thread().reader;
+        sentReader = context.thread().sentReader;
     }
 
-    long expected() {
+    public long expected() {
         return expected;
     }
 
     /** The client's messages from {@code first} on are still wanted, if they come before its Logon. */
-    void start(long first, long logonNumber, long firstOfAnswers, long nowNs) {
+    public void start(long first, long logonNumber, long firstOfAnswers, long nowNs) {
         sender.setNextNumber(firstOfAnswers);
         sent = new SentLog(sender, sentReader);
         this.logonNumber = logonNumber;
@@ -73,14 +74,14 @@ final class Sequencing {
     }
 
     /** For a client whose Logon's answer can't say what is wanted. */
-    void askForGapBeforeLogon() {
+    public void askForGapBeforeLogon() {
         if (expected < logonNumber) {
             askForResend();
         }
     }
 
     /** Returns whether the message is the next in turn, and is not one that only concerns the numbers. */
-    boolean admits(FIXMessage message, long number, long nowNs) {
+    public boolean admits(FIXMessage message, long number, long nowNs) {
         char type = MsgType.of(message);
         if (type == MsgType.SEQUENCE_RESET && !Fields.flag(message, Tag.GAP_FILL_FLAG)) {
             skipTo(message);
@@ -94,10 +95,10 @@ final class Sequencing {
         if (inTurn) {
             lastInTurn = expected++;
             progressNs = nowNs;
-        } else if (held.add(new Held(number, reader.frame(), connection.newDeadline(message)))) {
+        } else if (held.add(new Held(number, reader.frame(), arrivals.newDeadline(message)))) {
             askForGap(number, nowNs);
         } else {
-            connection.logOut("over " + HeldMessages.MAX_BYTES + " bytes came behind the gap at " + expected);
+            listener.logOut("over " + HeldMessages.MAX_BYTES + " bytes came behind the gap at " + expected);
             return false;
         }
         // These two are served out of turn too, or each side could wait for the other.
@@ -113,8 +114,7 @@ final class Sequencing {
     }
 
     /** The next message that came behind a gap which has since been filled, or skipped together with it. */
-    @Nullable
-    Held takeHeld(long nowNs) {
+    public @Nullable Held takeHeld(long nowNs) {
         expected += expected == logonNumber ? 1 : 0;
         Held next = held.takeUpTo(expected);
         if (next != null) {
@@ -125,7 +125,7 @@ final class Sequencing {
     }
 
     /** Like {@link #admits}, for a message from {@link #takeHeld}. */
-    boolean admitsHeld(FIXMessage message) {
+    public boolean admitsHeld(FIXMessage message) {
         char type = MsgType.of(message);
         if (type == MsgType.SEQUENCE_RESET) {
             fillAgain(message);
@@ -144,7 +144,7 @@ final class Sequencing {
         } else if (type == MsgType.RESEND_REQUEST) {
             resend(message, nowNs);
         } else {
-            connection.logOut("MsgSeqNum too low, expecting " + expected + " but received " + number);
+            listener.logOut("MsgSeqNum too low, expecting " + expected + " but received " + number);
         }
     }
 

@@ -1,2 +1,2 @@
-/** FIX's session layer: logon, message numbers, heartbeats and logout. */
+/** FIX's session layer: the Logon, message numbers, and how long a message was on its way. */
 package halyard.fix.session;

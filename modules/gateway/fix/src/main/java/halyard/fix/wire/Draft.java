@@ -10,13 +10,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The message that is being written. One serves all the connections of a thread. */
 public final class Draft {
-    // Only the ack of a mass quote comes near these.
-    static final int MAX_LENGTH = 30 << 10;
-
+    /** Only the ack of a mass quote comes near it. */
     private static final int MAX_FIELDS = 1024;
+
     private static final int RECENT_TIMES = 16;
     /** What the client wrote, such as a TestReqID, must go back whole. */
-    private static final int MAX_VALUE_LENGTH = MessageReader.MAX_VALUE_LENGTH;
+    private static final int MAX_VALUE_LENGTH = FieldParser.MAX_VALUE_LENGTH;
 
     final FIXMessage message = new FIXMessage(MAX_FIELDS, MAX_VALUE_LENGTH + 1);
     final Framer framer = new Framer();

@@ -11,10 +11,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class FieldParser {
     static final byte SOH = 1;
+    static final int MAX_VALUE_LENGTH = 511;
+
+    private static final int MAX_FIELDS = 128;
+    /** Of a MassQuote or QuoteCancel. */
+    private static final int MAX_QUOTE_FIELDS = 1536;
 
     private static final int MAX_TAG_DIGITS = 9;
 
-    final FIXMessage message = new FIXMessage(MessageReader.MAX_QUOTE_FIELDS, MessageReader.MAX_VALUE_LENGTH + 1);
+    final FIXMessage message = new FIXMessage(MAX_QUOTE_FIELDS, MAX_VALUE_LENGTH + 1);
 
     private final AsciiSequenceView value = new AsciiSequenceView();
     private @Nullable Malformed overLimit;
@@ -69,15 +74,14 @@ final class FieldParser {
 
     /** It reads on past a long field, since the rest of the header may follow. */
     private void add(int tag, CharSequence text) {
-        int most = message.getFieldCount() >= MessageReader.MAX_FIELDS && MsgType.mayBeLong(MsgType.of(message))
-                ? MessageReader.MAX_QUOTE_FIELDS
-                : MessageReader.MAX_FIELDS;
-        if (message.getFieldCount() < most && text.length() <= MessageReader.MAX_VALUE_LENGTH) {
+        int most = message.getFieldCount() >= MAX_FIELDS && MsgType.mayBeLong(MsgType.of(message))
+                ? MAX_QUOTE_FIELDS
+                : MAX_FIELDS;
+        if (message.getFieldCount() < most && text.length() <= MAX_VALUE_LENGTH) {
             message.addField(tag).setString(text);
         } else if (overLimit == null) {
-            overLimit = text.length() > MessageReader.MAX_VALUE_LENGTH
-                    ? new Malformed(
-                            tag, Malformed.WRONG_VALUE, "is over " + MessageReader.MAX_VALUE_LENGTH + " bytes long")
+            overLimit = text.length() > MAX_VALUE_LENGTH
+                    ? new Malformed(tag, Malformed.WRONG_VALUE, "is over " + MAX_VALUE_LENGTH + " bytes long")
                     : new Malformed(Malformed.WRONG_VALUE, "the message has over " + most + " fields");
         }
     }

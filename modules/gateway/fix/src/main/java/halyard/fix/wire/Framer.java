@@ -13,6 +13,9 @@ import java.nio.channels.GatheringByteChannel;
 
 /** Has Philadelphia encode messages, with their lengths and checksums. One serves a thread, so its buffers stay in the cache. */
 final class Framer implements GatheringByteChannel {
+    /** Only the ack of a mass quote comes near it. */
+    private static final int MAX_LENGTH = 30 << 10;
+
     // The last message's bytes.
     ByteBuffer header = ByteBuffer.allocate(0);
     ByteBuffer body = header;
@@ -22,7 +25,7 @@ final class Framer implements GatheringByteChannel {
     Framer() {
         FIXConfig config = FIXConfig.newBuilder()
                 .setVersion(FIXVersion.FIX_4_4)
-                .setTxBufferCapacity(Draft.MAX_LENGTH)
+                .setTxBufferCapacity(MAX_LENGTH)
                 .setRxBufferCapacity(0) // It reads nothing: see MessageReader.
                 .setMaxFieldCount(0)
                 .build();

@@ -14,11 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class MessageReader {
     public static final int MAX_BODY_LENGTH = 4096;
 
-    static final int MAX_FIELDS = 128;
-    static final int MAX_VALUE_LENGTH = 511;
     // A MassQuote or QuoteCancel may have more.
     static final int MAX_QUOTE_BODY_LENGTH = 30_000;
-    static final int MAX_QUOTE_FIELDS = 1536;
 
     private static final ByteBuf START =
             Unpooled.wrappedBuffer("8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII));

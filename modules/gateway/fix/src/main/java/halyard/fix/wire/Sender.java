@@ -6,13 +6,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a connection's messages their headers and numbers. */
 public final class Sender {
+    /** Gets the bytes of each message that is sent. */
+    interface Log {
+        void append(char type, ByteBuf bytes, int offset, int length);
+    }
+
+    public final Outbox outbox;
+
     private final Loop loop;
     private final Draft draft;
-    private final Outbox outbox;
+
     private final String senderCompId;
     private final String targetCompId;
     private long nextNumber;
-    private @Nullable SentLog log;
+    private @Nullable Log log;
     private char begunType;
     private boolean retired;
 
@@ -67,7 +74,7 @@ public final class Sender {
         return Fields.required(draft.message, Tag.SENDING_TIME);
     }
 
-    void logTo(@Nullable SentLog newLog) {
+    void logTo(@Nullable Log newLog) {
         log = newLog;
     }
 }

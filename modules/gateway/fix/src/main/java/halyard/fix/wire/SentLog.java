@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Objects;
 
 /** A connection's latest messages, to answer a ResendRequest. */
-public final class SentLog {
+public final class SentLog implements Sender.Log {
     /** Of each of two buffers, which take turns. */
     private static final int KEPT_BYTES = 64 << 10;
     /** MsgType, both CompIDs, MsgSeqNum and SendingTime. */
@@ -67,7 +67,8 @@ public final class SentLog {
         fillGapUpTo(Math.max(last + 1, firstNumber));
     }
 
-    void append(char type, ByteBuf bytes, int offset, int length) {
+    @Override
+    public void append(char type, ByteBuf bytes, int offset, int length) {
         if (firstToResend == Long.MAX_VALUE && NEVER_RESENT.indexOf(type) < 0) {
             firstToResend = sender.nextNumber();
         }

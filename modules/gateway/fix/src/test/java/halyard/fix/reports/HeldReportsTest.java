@@ -31,7 +31,7 @@ class HeldReportsTest extends SharedVenue {
             first.ask(replace("r" + i, "bid", symbol, "6")).has("20007=REFUSED_WOULD_CROSS");
         }
         first.logOut();
-        Address crowded = venue().serveWatched(NORTH, server -> watch(server.sharedCaches.heldReports));
+        Address crowded = venue().serveWatched(NORTH, server -> watch(server.shares.caches().heldReports));
         RawClient.loggedOn(crowded, ACME_KEY, venue().newSession()).logOut();
 
         try (var again = new RawClient(crowded, first.session)) {

@@ -1,14 +1,11 @@
-package halyard.fix.session;
+package halyard.fix.reports;
 
-import halyard.fix.reports.Order;
 import halyard.gateway.base.FairPlaces;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.orders.Name;
 import halyard.orders.ClientId;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds what all of a gateway's FIX sessions remember of orders, and keeps the names that were used lately. */
@@ -17,16 +14,11 @@ public final class SharedCaches {
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
     private static final int PLACES_FOR_ANY_FIRM = (int) (MAX_OPEN_ORDERS * 4 / 5);
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
-    private static final int MAX_OWING_CONNECTIONS = 256;
-
-    private record SessionId(int firm, int number, boolean dropCopy) {}
 
     /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */
     public final FairPlaces heldReports;
 
     public final FairPlaces openOrders;
-    /** Closed connections that wait for a shard, to store their failed IDs. */
-    public final FairPlaces owingConnections;
 
     /** A resume may have given up what was remembered in an earlier era of the order's shard. */
     private record Recent(Order order, int era) {}
@@ -41,13 +33,10 @@ public final class SharedCaches {
         }
     };
 
-    /** Those that have been logged out for asking for messages that were no longer kept. */
-    private final Set<SessionId> lateAskers = new HashSet<>();
-
     public SharedCaches(SharedLimits limits, int workers, long seed) {
         heldReports = limits.placesOf("held FIX reports", (int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
         openOrders = limits.placesOf("open FIX orders", PLACES_FOR_ANY_FIRM);
-        owingConnections = limits.placesOf("closed FIX connections", MAX_OWING_CONNECTIONS);
+
         mostRecentNames = MAX_RECENT_NAMES / Math.max(1, workers);
         this.seed = seed;
     }
@@ -64,13 +53,5 @@ public final class SharedCaches {
     public Order recall(Name name, int era) {
         Recent found = recent.get(name);
         return found == null || found.era != era ? null : found.order;
-    }
-
-    void onLateResendRequest(int firm, Logon logon) {
-        lateAskers.add(new SessionId(firm, logon.session(), logon.dropCopy()));
-    }
-
-    boolean hasAskedLate(int firm, Logon logon) {
-        return lateAskers.contains(new SessionId(firm, logon.session(), logon.dropCopy()));
     }
 }

@@ -1,4 +1,4 @@
-package halyard.fix.session;
+package halyard.fix.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,7 @@
-package halyard.fix.session;
+package halyard.fix.server;
 
 import halyard.fix.resume.Marks;
+import halyard.fix.resume.ShardCursor;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
@@ -20,7 +21,7 @@ final class CutNews {
         this.core = core;
         this.marks = marks;
         told = new long[core.shards.length];
-        Arrays.fill(told, Marks.UNCHANGED);
+        Arrays.fill(told, ShardCursor.UNCHANGED);
     }
 
     boolean isOwed() {
@@ -35,7 +36,7 @@ final class CutNews {
     void send(Sender sender) {
         for (int shard = 0; shard < told.length; shard++) {
             told[shard] = marks.confirmedBeforeChange(shard);
-            if (told[shard] == Marks.UNCHANGED) {
+            if (told[shard] == ShardCursor.UNCHANGED) {
                 continue;
             }
             for (HistoryCut cut :

@@ -1,12 +1,17 @@
-package halyard.fix.session;
+package halyard.fix.server;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
-import halyard.fix.FixServer;
 import halyard.fix.orders.AllowedTags;
 import halyard.fix.orders.OrderEntry;
 import halyard.fix.orders.Refusals;
+import halyard.fix.session.Arrivals;
+import halyard.fix.session.FixThread;
+import halyard.fix.session.GuardNews;
 import halyard.fix.session.HeldMessages.Held;
+import halyard.fix.session.Logon;
+import halyard.fix.session.Sequencing;
+import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Header;
@@ -20,18 +25,29 @@ import halyard.gateway.session.FormerNotes;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Presence;
 import halyard.gateway.session.Session;
+import halyard.gateway.session.SocketQueue;
 import halyard.orders.Generation;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's life from a good key on: the answer to its Logon, heartbeats, and its Logout. */
-public final class FixSession implements Sequencing.Listener {
+final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
+    /** What it needs of its connection. */
+    interface Socket {
+        void logOut(String reason);
+
+        /** Reads what came behind the Logon, which has now been answered. */
+        void readOn();
+
+        /** A reset of the numbers is a new logon, since unanswered requests and marks go by the old ones. */
+        void startAgain(FIXMessage message, Logon logon);
+    }
+
     /** A shard that is slower than this doesn't hold up the others. */
     private static final long SHARDS_LIMIT_NS = 1_000_000_000;
-
-    public static final long LOGON_LIMIT_NS = 4_000_000_000L;
 
     /** A client that has not asked for the gap by then gets a TestRequest, which it answers only if it ignores the gap. */
     private static final long RESEND_WAIT_NS = 5_000_000_000L;
@@ -50,11 +66,14 @@ public final class FixSession implements Sequencing.Listener {
         CLOSED
     }
 
-    private final FixServer server;
-    private final Connection connection;
+    private final FixThread thread;
+    private final Socket connection;
+    private final Arrivals arrivals;
+
+    private final Set<ThreadShares.SessionId> lateAskers;
+    private final ThreadShares.SessionId sessionId;
     private final GatewayCore core;
     private final Logon logon;
-    private final int firm;
     private final Sender sender;
     private final Sequencing sequencing;
     private final OrderEntry orderEntry;
@@ -80,20 +99,20 @@ public final class FixSession implements Sequencing.Listener {
     private boolean probedGap;
     private boolean stirred;
 
-    FixSession(FixServer server, Connection connection, GatewayCore core, Login login, Logon logon) {
-        this.server = server;
+    FixSession(ThreadShares shares, Socket connection, Arrivals arrivals, Sender sender, Login login, Logon logon) {
+        thread = shares.thread();
+        core = thread.core;
+        lateAskers = shares.lateAskers();
         this.connection = connection;
-        this.core = core;
+        this.arrivals = arrivals;
+        this.sender = sender;
         this.logon = logon;
-        firm = login.firm().id();
-        sender = connection.sender();
-        sequencing = new Sequencing(connection, server, this);
+        sessionId = new ThreadShares.SessionId(login.firm().id(), logon.session(), logon.dropCopy());
+        var context = new SessionContext(thread, sender, login, logon, this::stir);
+        sequencing = new Sequencing(context, arrivals, this);
         heartbeatNs = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stateNs = core.awakeNs();
-        orderEntry = new OrderEntry(
-                new SessionContext(server, connection, core, login, logon, this::stir),
-                this::tick,
-                this::responsiveForNs);
+        orderEntry = new OrderEntry(context, shares.caches(), this);
         session = orderEntry.session;
         guardNews = new GuardNews(session, core.shards.length);
         cutNews = new CutNews(core, orderEntry.marks);
@@ -106,7 +125,7 @@ public final class FixSession implements Sequencing.Listener {
 
     /** A quiet session has no ticks until a message goes either way. */
     void wake() {
-        orderEntry.timer.wake();
+        session.timer.wake();
     }
 
     void onMessage(FIXMessage message) {
@@ -127,15 +146,17 @@ public final class FixSession implements Sequencing.Listener {
             requireCompId(message, Tag.TARGET_COMP_ID, logon.targetCompId());
             if (MsgType.of(message) == MsgType.LOGON && Fields.flag(message, Tag.RESET_SEQ_NUM_FLAG)) {
                 Logon again = Logon.read(message, logon.key());
-                connection.startAgain(message, again.withSession(logon.session()), core);
+                connection.startAgain(message, again.withSession(logon.session()));
             } else if (sequencing.admits(message, number, heardNs)) {
-                Deadline deadline = connection.newDeadline(message);
+                Deadline deadline = arrivals.newDeadline(message);
                 dispatch(message, number, deadline);
                 int type = MsgType.of(message);
                 if (number < logon.number()) {
-                    connection.excuseResend();
-                } else if (deadline.isShed() && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)) {
-                    connection.logOutIfOverrun(message);
+                    arrivals.excuseResend();
+                } else if (deadline.isShed()
+                        && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)
+                        && arrivals.isOverrun(message)) {
+                    connection.logOut(SocketQueue.OVERRUN);
                 }
             }
         } catch (Malformed e) {
@@ -154,7 +175,7 @@ public final class FixSession implements Sequencing.Listener {
     /** The first message after the Logon's answer takes the session on every shard, so that no earlier connection confirms its reports. */
     private void onInput() {
         boolean hadGeneration = session.tenure.generation() != Generation.NONE;
-        session.onInput(connection.inputSinceNs());
+        session.onInput(arrivals.inputSinceNs());
         if (!hadGeneration && session.tenure.generation() != Generation.NONE) {
             session.tenure.claimAllShards();
         }
@@ -169,7 +190,7 @@ public final class FixSession implements Sequencing.Listener {
 
     @Override
     public void onLateResendRequest(long first) {
-        server.sharedCaches.onLateResendRequest(firm, logon);
+        lateAskers.add(sessionId);
         dismiss("message " + first + " is no longer kept; log on again, and the reports are replayed");
     }
 
@@ -186,7 +207,7 @@ public final class FixSession implements Sequencing.Listener {
     /** Requests wait for the replay's start, so any message will do, unless that has cost this session a logon before. */
     private boolean endsWaitForResendRequest(FIXMessage message) {
         char type = MsgType.of(message);
-        return !server.sharedCaches.hasAskedLate(firm, logon)
+        return !lateAskers.contains(sessionId)
                 || type == MsgType.RESEND_REQUEST
                 || (type == MsgType.HEARTBEAT && Fields.has(message, Tag.TEST_REQ_ID));
     }
@@ -217,7 +238,7 @@ public final class FixSession implements Sequencing.Listener {
         boolean late = core.awakeNs() - stateNs > (state == State.LOGGING_ON ? SHARDS_LIMIT_NS : LOGOUT_LIMIT_NS);
         if (state == State.LOGGING_ON && orderEntry.marks.areFound(late) && (late || !session.tenure.isRanking())) {
             acceptLogon();
-        } else if (state == State.LOGGING_ON && core.awakeNs() - stateNs > LOGON_LIMIT_NS) {
+        } else if (state == State.LOGGING_ON && core.awakeNs() - stateNs > Logon.LIMIT_NS) {
             connection.logOut(whyLogonIsLate());
         } else if (state == State.LOGGING_OUT && (late || isSettled())) {
             connection.logOut(Objects.requireNonNullElse(dismissal, "logged out"));
@@ -244,7 +265,7 @@ public final class FixSession implements Sequencing.Listener {
     private void stir() {
         if (!stirred) {
             stirred = true;
-            server.stir(advance);
+            thread.stir(advance);
         }
     }
 
@@ -252,9 +273,9 @@ public final class FixSession implements Sequencing.Listener {
     private void checkSendersClock(FIXMessage message) {
         FIXValue answered = MsgType.of(message) == MsgType.HEARTBEAT ? message.valueOf(Tag.TEST_REQ_ID) : null;
         if (answered != null) {
-            connection.senderClock.onTestAnswered(answered);
+            arrivals.senderClock.onTestAnswered(answered);
         }
-        String question = connection.senderClock.question();
+        String question = arrivals.senderClock.question();
         if (question != null) {
             sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, question);
             sender.send();
@@ -267,7 +288,7 @@ public final class FixSession implements Sequencing.Listener {
             if (held == null) {
                 return;
             }
-            FIXMessage message = Objects.requireNonNull(server.reader.next(Unpooled.wrappedBuffer(held.frame())));
+            FIXMessage message = Objects.requireNonNull(thread.reader.next(Unpooled.wrappedBuffer(held.frame())));
             try {
                 if (sequencing.admitsHeld(message)) {
                     dispatch(message, held.number(), held.deadline());
@@ -288,7 +309,7 @@ public final class FixSession implements Sequencing.Listener {
     }
 
     private void serve(FIXMessage message, long number, Deadline deadline) {
-        Malformed flaw = server.reader.flaw();
+        Malformed flaw = thread.reader.flaw();
         if (flaw != null) {
             throw flaw;
         }
@@ -392,7 +413,8 @@ public final class FixSession implements Sequencing.Listener {
         return orderEntry.marks.areSettled();
     }
 
-    private void tick() {
+    @Override
+    public void tick() {
         long nowNs = core.awakeNs();
         orderEntry.requests.answerOverdue();
         if (isLoggedOn()) {
@@ -429,7 +451,7 @@ public final class FixSession implements Sequencing.Listener {
             numberAtTick = sender.nextNumber();
             spokeNs = nowNs;
         } else if (isQuiet() && !lacksGuard) {
-            orderEntry.timer.restFor(Math.min(MAX_REST_NS, Math.min(heartbeatDueNs(), heardNs + patienceNs) - nowNs));
+            session.timer.restFor(Math.min(MAX_REST_NS, Math.min(heartbeatDueNs(), heardNs + patienceNs) - nowNs));
         }
     }
 
@@ -438,14 +460,20 @@ public final class FixSession implements Sequencing.Listener {
                 && !stirred
                 && orderEntry.requests.isEmpty()
                 && orderEntry.marks.areSettled()
-                && connection.outbox.backlog() == 0;
+                && sender.outbox.backlog() == 0;
     }
 
     private long heartbeatDueNs() {
         return spokeNs + heartbeatNs - heartbeatNs / 10;
     }
 
-    private long responsiveForNs() {
+    @Override
+    public void logOut(String reason) {
+        connection.logOut(reason);
+    }
+
+    @Override
+    public long responsiveForNs() {
         if (state == State.LOGGING_ON) {
             return Presence.RESPONSIVE_NS;
         }

@@ -1,19 +1,18 @@
-package halyard.fix.session;
+package halyard.fix.server;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import halyard.fix.FixServer;
 import halyard.fix.resume.NameClaim;
+import halyard.fix.session.Arrivals;
+import halyard.fix.session.FixThread;
+import halyard.fix.session.Logon;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Outbox;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
-import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.pool.PoolThread;
-import halyard.gateway.session.GatewayCore;
-import halyard.gateway.session.SocketQueue;
 import halyard.runtime.DetachedChannel;
 import halyard.runtime.InputClock;
 import halyard.runtime.ReadGate;
@@ -27,23 +26,40 @@ import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client's socket. It takes the Logon, and hands every later message to its {@link FixSession}. */
-public final class Connection extends ByteToMessageDecoder {
+public final class Connection extends ByteToMessageDecoder implements FixSession.Socket {
+    /** What it needs of the server that accepted it. */
+    public interface Acceptor {
+        /** Runs the step once the gateway has heard enough to take a logon. */
+        void awaitStart(boolean asksForGuard, Runnable step);
+
+        /** Whether the firm is served on this thread. */
+        boolean serves(Login login);
+
+        /** Moves a connection to the thread that serves its firm. Returns false if the firm logs on too often. */
+        boolean passOn(Login login, Logon logon, Supplier<DetachedChannel> detach);
+
+        /** Returns false if there is no room for another session. */
+        boolean admit(Connection connection, Login login);
+
+        void forget(Connection connection);
+    }
+
     private static final int MAX_GARBLED_BYTES = 64 << 10;
     private static final int MAX_BYTES_BEHIND_LOGON = 256 << 10;
 
     public final long acceptedNs;
-    public final Outbox outbox;
-    final SenderClock senderClock;
 
-    private final FixServer server;
+    private final Acceptor server;
+    private final ThreadShares shares;
+    private final FixThread thread;
+    private final Outbox outbox;
+    private final Arrivals arrivals;
     private final SocketChannel channel;
-    private final InputClock inputClock;
     private final ReadGate gate;
-    private final SocketQueue queue = SocketQueue.ofText();
     private @Nullable Sender sender;
     private @Nullable FixSession session;
     private @Nullable NameClaim claim;
@@ -52,55 +68,24 @@ public final class Connection extends ByteToMessageDecoder {
     /** Still to come, of a message that was too long. */
     private int excessBytes;
 
-    private long heldSinceNs = Long.MAX_VALUE;
-
     /** Also once the channel has been detached. */
     private boolean closed;
 
-    public Connection(FixServer server, SocketChannel channel) {
+    public Connection(Acceptor server, ThreadShares shares, SocketChannel channel) {
         this.server = server;
         this.channel = channel;
-        inputClock = InputClock.of(channel);
+        this.shares = shares;
+        thread = shares.thread();
         gate = ReadGate.of(channel);
-        senderClock = new SenderClock(server.loop);
-        acceptedNs = server.loop.nanoTime();
+        arrivals = new Arrivals(thread.loop, InputClock.of(channel));
+        acceptedNs = thread.loop.nanoTime();
         outbox = new Outbox(channel, this::onOutput);
         Sockets.limitReadsPerTurn(channel);
         channel.pipeline().addLast(this);
     }
 
-    Sender sender() {
-        return Objects.requireNonNull(sender);
-    }
-
-    /** What is being read now came no earlier than this. */
-    long inputSinceNs() {
-        return Math.min(heldSinceNs, inputClock.sinceNs());
-    }
-
-    /** For the message that is being read now. */
-    Deadline newDeadline(FIXMessage message) {
-        boolean isShed = queue.sheds(inputClock.sinceNs(), server.loop.awakeNs());
-        var deadline = new Deadline().stamp(inputSinceNs(), server.loop.recentNanoTime(), isShed);
-        return deadline.expireAt(Math.min(deadline.expiresNs(), senderClock.expiryNs(message)));
-    }
-
-    /** For an order that has just been shed. One that was sent a moment ago shows that the queue is short. */
-    void logOutIfOverrun(FIXMessage order) {
-        long expiryNs = senderClock.expiryNs(order);
-        boolean isFresh = expiryNs != Long.MAX_VALUE && expiryNs > server.loop.nanoTime();
-        if (!isFresh && queue.isOverrun(server.loop.awakeNs())) {
-            logOut(SocketQueue.OVERRUN);
-        }
-    }
-
-    /** For a message from before the Logon. The gateway asked for it, and the next logon would only ask again. */
-    void excuseResend() {
-        queue.excuseUpTo(server.loop.awakeNs());
-    }
-
-    /** Reads what came behind the Logon, which has now been answered. */
-    void readOn() {
+    @Override
+    public void readOn() {
         ChannelHandlerContext own = channel.pipeline().context(this);
         if (own == null) {
             return;
@@ -113,19 +98,20 @@ public final class Connection extends ByteToMessageDecoder {
         }
     }
 
-    /** A reset of the numbers is a new logon, since unanswered requests and marks go by the old ones. */
-    void startAgain(FIXMessage message, Logon logon, GatewayCore core) {
+    @Override
+    public void startAgain(FIXMessage message, Logon logon) {
         Objects.requireNonNull(session).onClosed();
         session = null;
-        sender().retire();
-        sender = Logon.senderTo(message, server, outbox);
-        open(logon, core);
+        Objects.requireNonNull(sender).retire();
+        sender = Logon.senderTo(message, thread, outbox);
+        open(logon);
     }
 
+    @Override
     public void logOut(String reason) {
         if (!closed) {
             if (sender == null) {
-                sender = Logon.senderTo(null, server, outbox);
+                sender = Logon.senderTo(null, thread, outbox);
             }
             sender.begin(MsgType.LOGOUT).put(Tag.TEXT, reason);
             sender.send();
@@ -163,9 +149,7 @@ public final class Connection extends ByteToMessageDecoder {
         if (isDetached) {
             return;
         }
-        heldSinceNs = (isLoggingOn() || outOfTime) && input.isReadable()
-                ? Math.min(heldSinceNs, inputClock.sinceNs())
-                : Long.MAX_VALUE;
+        arrivals.onRead((isLoggingOn() || outOfTime) && input.isReadable());
         if (isLoggingOn() && input.readableBytes() > MAX_BYTES_BEHIND_LOGON) {
             logOut("too much came before the Logon was answered");
         }
@@ -184,18 +168,18 @@ public final class Connection extends ByteToMessageDecoder {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof Error) {
-            server.loop.fail(cause);
+            thread.loop.fail(cause);
         } else if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
             // Netty wraps what a decoder throws.
             Throwable origin = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
-            server.text.core.recoverFrom(
+            thread.core.recoverFrom(
                     origin instanceof RuntimeException failure ? failure : new IllegalStateException(origin));
         }
         close();
     }
 
     private void onOutput(Outbox filled) {
-        server.flushSoon(filled);
+        thread.flushSoon(filled);
         if (session != null) {
             session.wake();
         }
@@ -208,15 +192,15 @@ public final class Connection extends ByteToMessageDecoder {
     private boolean readMessage(ByteBuf input) {
         int skipped = Math.min(excessBytes, input.readableBytes());
         excessBytes -= skipped;
-        FIXMessage message = server.reader.next(input.skipBytes(skipped));
-        excessBytes += message == null ? 0 : server.reader.excessBytes();
-        garbledBytes += server.reader.garbledBytes();
+        FIXMessage message = thread.reader.next(input.skipBytes(skipped));
+        excessBytes += message == null ? 0 : thread.reader.excessBytes();
+        garbledBytes += thread.reader.garbledBytes();
         if (message != null) {
-            senderClock.onMessage(message);
+            arrivals.senderClock.onMessage(message);
         }
         if (session == null && garbledBytes > 0) {
             logOut("begin with a FIX.4.4 Logon; check BodyLength and CheckSum");
-        } else if (server.reader.sawAnotherVersion()) {
+        } else if (thread.reader.sawAnotherVersion()) {
             logOut("BeginString must be FIX.4.4");
         } else if (garbledBytes > MAX_GARBLED_BYTES) {
             logOut("over " + MAX_GARBLED_BYTES + " bytes were garbled");
@@ -229,15 +213,15 @@ public final class Connection extends ByteToMessageDecoder {
     }
 
     private void onFirstMessage(FIXMessage message) {
-        sender = Logon.senderTo(message, server, outbox);
+        sender = Logon.senderTo(message, thread, outbox);
         try {
-            Malformed flaw = server.reader.flaw();
+            Malformed flaw = thread.reader.flaw();
             if (flaw != null) {
                 throw flaw;
             }
             Logon logon = Logon.read(message, null);
-            byte[] frame = server.reader.frame();
-            server.text.awaitStart(logon.graceMs() != 0, () -> place(logon, frame));
+            byte[] frame = thread.reader.frame();
+            server.awaitStart(logon.graceMs() != 0, () -> place(logon, frame));
         } catch (Malformed e) {
             logOut(e.text);
         }
@@ -248,13 +232,9 @@ public final class Connection extends ByteToMessageDecoder {
         if (closed || login == null) {
             return;
         }
-        PoolThread<FixServer> worker = server.thread.workerOfFirm(login);
-        if (worker.equals(server.thread)) {
-            open(logon, server.text.core);
-            return;
-        }
-        Consumer<SocketChannel> acceptor = arrived -> worker.server().accept(arrived);
-        if (!server.thread.passLogon(login.firm().id(), logon.senderCompId(), () -> detach(frame), worker, acceptor)) {
+        if (server.serves(login)) {
+            open(logon);
+        } else if (!server.passOn(login, logon, () -> detach(frame))) {
             logOut(PoolThread.TOO_OFTEN);
         }
     }
@@ -268,9 +248,9 @@ public final class Connection extends ByteToMessageDecoder {
 
     /** Logs out a key that may not have the session. */
     private @Nullable Login admit(Logon logon) {
-        Login login = server.text.core.authenticate(logon.key());
+        Login login = thread.core.authenticate(logon.key());
         if (login == null) {
-            logOut(server.text.core.isSurelyBad(logon.key()) ? Logins.NO_SUCH_KEY : Logins.OUT_OF_TOUCH);
+            logOut(thread.core.isSurelyBad(logon.key()) ? Logins.NO_SUCH_KEY : Logins.OUT_OF_TOUCH);
             return null;
         }
         String bar = logon.dropCopy() ? login.barToReading() : login.barToTrading();
@@ -281,18 +261,18 @@ public final class Connection extends ByteToMessageDecoder {
         return login;
     }
 
-    private void open(Logon logon, GatewayCore core) {
+    private void open(Logon logon) {
         Login login = admit(logon);
         if (closed || login == null) {
             return;
         }
-        if (!server.admit(this, core, login)) {
+        if (!server.admit(this, login)) {
             logOut("this gateway has all the FIX sessions it can take");
         } else if (claim == null && NameClaim.isNeededFor(logon)) {
-            claim = new NameClaim(server, this, core, login, logon, found -> open(logon.withSession(found), core));
+            claim = new NameClaim(thread, login, logon, found -> open(logon.withSession(found)), this::logOut);
         } else {
             gate.setOwner(login.firm().id());
-            session = new FixSession(server, this, core, login, logon);
+            session = new FixSession(shares, this, arrivals, Objects.requireNonNull(sender), login, logon);
         }
     }
 }
