@@ -44,11 +44,6 @@
     <field name="dialer" id="1" type="int64" description="Drawn at random, and the same on each link that replaces another."/>
     <field name="generation" id="2" type="int32" description="Rises with each of those links."/>
   </sbe:message>
-  <sbe:message name="OnChannel" id="165" description="Either way: the rest of the frame is a frame of one of the gateway's workers. A GatewayLink with the worker's own dialer opens a channel, and is answered by one ReplicaStatus. A channel then counts as a link, except that pings, later statuses and credit are those of the link that carries it.">
-    <field name="channel" id="1" type="int32"/>
-  </sbe:message>
-  <sbe:message name="CloseChannel" id="166" description="The last frame on a channel.">
-  </sbe:message>
   <sbe:message name="Ping" id="2" description="Sent at least twice a second, and by a gateway three times in each takeover timeout. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
     <field name="sentNs" id="1" type="int64" sinceVersion="2" description="The sender's own clock, so that a held-up attempt shows on a link that was idle."/>
     <field name="aheadNs" id="2" type="int64" sinceVersion="3" description="The replica's clock is ahead of the sender's by this much at least: its last status's clockNs, less the time when that was read. The null value if that isn't known."/>
@@ -63,8 +58,6 @@
     <field name="knownDefinitions" id="2" type="int64" description="A definitionsHash of which the caller has every definition, or 0."/>
   </sbe:message>
   <sbe:message name="Unfollow" id="5">
-  </sbe:message>
-  <sbe:message name="StopEvents" id="167" description="Like Unfollow, but the Filter stays for HistoryPages. The worker now gets its events and changes of rules from its gateway's stream.">
   </sbe:message>
   <sbe:message name="ReadHistory" id="6" description="Asks for one HistoryPage.">
     <field name="request" id="1" type="int64"/>
@@ -248,7 +241,6 @@
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">
     <field name="historyOffset" id="1" type="int64"/>
-    <field name="onlyTopics" id="3" type="Bool" description="It is known that a reader without topics needs none of these groups."/>
     <data name="blocks" id="2" type="Bytes"/>
   </sbe:message>
   <sbe:message name="Reject" id="23" description="The attempt was not sequenced and never will be.">
@@ -361,7 +353,7 @@
   <sbe:message name="Define" id="60" description="A gateway offers the primary what its shard lacks of the directory. There is no answer but ShardRules.">
     <data name="definitions" id="1" type="Bytes" description="Setting.encode, of definitions"/>
   </sbe:message>
-  <sbe:message name="Heeds" id="320" description="Later requests on this channel were let in by this much of the shard's directory. The primary refuses those of a firm that has lost a key or an account since.">
+  <sbe:message name="Heeds" id="320" description="Later requests on this link were let in by this much of the shard's directory. The primary refuses those of a firm that has lost a key or an account since.">
     <field name="changes" id="1" type="int32"/>
     <field name="revocations" id="2" type="int32"/>
   </sbe:message>

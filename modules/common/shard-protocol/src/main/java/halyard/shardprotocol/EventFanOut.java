@@ -3,6 +3,7 @@ package halyard.shardprotocol;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.events.ExcerptWriter;
+import halyard.events.SkippedBlocks;
 import halyard.orders.SessionKey;
 import halyard.orders.SparseLongs;
 import java.util.function.IntConsumer;
@@ -13,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deals the history out to links that each want only some topics. It reads a piece once, however many of them are at
- * that offset, and notes who wants each group. A link has a seat, which is one bit of a long. A replica deals to
- * gateways with it, and a gateway deals its own excerpts on to its workers.
+ * that offset, and notes who wants each group. A link has a seat, which is one bit of a long.
  */
 public final class EventFanOut {
     /** The history's latest blocks. */
@@ -32,6 +32,7 @@ public final class EventFanOut {
     private final SparseLongs seatsByTopic = new SparseLongs();
     private final EventReader event = new EventReader();
     private final ExcerptWriter excerpt = new ExcerptWriter();
+    private final SkippedBlocks skipped = new SkippedBlocks();
     private final UnsafeBuffer piece = new UnsafeBuffer(new byte[MAX_PIECE]);
     // By group of the piece. One that runs on into the next block counts once in each.
     private final GroupSeats groups = new GroupSeats();
@@ -101,12 +102,9 @@ public final class EventFanOut {
         sort(offset, length);
     }
 
-    /** Whether a reader without topics needs nothing of this stretch. It knows that only of the piece that it holds. */
-    public boolean concernsOnlyTopics(long offset, int length) {
-        return pieceOffset != NO_PIECE
-                && offset >= pieceOffset
-                && offset + length <= pieceOffset + pieceLength
-                && !groups.hasOneForAll();
+    /** Whether the history from there on is known to hold nothing for a reader without topics. */
+    public boolean hasOnlyTopicsFrom(long offset) {
+        return notes.coverAllFrom(offset);
     }
 
     /** The seats that want any of the piece. */
@@ -139,6 +137,21 @@ public final class EventFanOut {
             length += excerpt.end(into, at + length);
         }
         return length;
+    }
+
+    /** Like {@link #deal}, for a seat without topics. One excerpt stands for many blocks, unless some event is for all. */
+    int dealNothing(long seat, MutableDirectBuffer into, int at) {
+        if (groups.hasOneForAll()) {
+            return deal(seat, into, at);
+        }
+        int length = 0;
+        for (int block = 0; block < pieceLength; block += EventBlock.length(piece, block)) {
+            if (!skipped.hasRoomFor(piece, block)) {
+                length += skipped.take(into, at + length);
+            }
+            skipped.add(piece, block);
+        }
+        return length + skipped.take(into, at + length);
     }
 
     private void sort(long offset, int length) {

@@ -1,7 +1,7 @@
 package halyard.shardprotocol;
 
 import halyard.orders.MalformedDataException;
-import java.util.function.IntConsumer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntHashSet;
 
 /** One link's place at a {@link EventFanOut}, and the topics that it wants. */
@@ -34,8 +34,9 @@ public final class LinkFilter {
         return topics.remove(topic);
     }
 
-    public void forEachTopic(IntConsumer action) {
-        topics.forEachInt(action);
+    /** Writes its excerpts of the piece that is loaded, which must be some of the history's own blocks. Returns their length. */
+    public int dealLive(MutableDirectBuffer into, int at) {
+        return isEmpty() ? eventFanOut.dealNothing(bit, into, at) : eventFanOut.deal(bit, into, at);
     }
 
     public boolean isEmpty() {

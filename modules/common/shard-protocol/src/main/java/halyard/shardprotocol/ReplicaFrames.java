@@ -11,7 +11,6 @@ import halyard.shardprotocol.sbe.GuardedDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.LaterGenerationDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
-import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
@@ -59,7 +58,6 @@ public final class ReplicaFrames {
         }
         return switch (header.templateId()) {
             case EventsDecoder.TEMPLATE_ID -> holds(frame, header, EventsDecoder.BLOCK_LENGTH, BYTES);
-            case OnChannelDecoder.TEMPLATE_ID -> holds(frame, header, OnChannelDecoder.BLOCK_LENGTH, NO_DATA);
             case ReplicaStatusDecoder.TEMPLATE_ID ->
                 holds(frame, header, ReplicaStatusDecoder.BLOCK_LENGTH, TEXT) && hasKnownPhase(frame);
             case RejectDecoder.TEMPLATE_ID -> holds(frame, header, RejectDecoder.BLOCK_LENGTH, NO_DATA);

@@ -38,6 +38,8 @@ public final class TopicNotes {
     private long[] firstNotes = new long[FIRST_CAPACITY];
     private long noteCount;
     private long blockCount;
+    /** Every block from this offset on has notes. */
+    private long notedFrom = Long.MAX_VALUE;
 
     // Of the block that the matcher is making.
     private long firstOpenNote;
@@ -81,6 +83,7 @@ public final class TopicNotes {
             firstNotes = Arrays.copyOf(firstNotes, blockOffsets.length);
         }
         boolean isNoted = !mustBeRead && ended == groups && !EventBlock.continuesGroup(block, 0);
+        notedFrom = isNoted ? Math.min(notedFrom, offset) : offset + EventBlock.length(block, 0);
         blockOffsets[slotOf(blockCount)] = offset;
         firstNotes[slotOf(blockCount++)] = isNoted ? firstOpenNote : UNKNOWN;
         add(0, NO_INSTRUMENT, EventBlock.HEADER_LENGTH); // It ends the last group.
@@ -88,6 +91,10 @@ public final class TopicNotes {
         groups = 0;
         isLaterStep = false;
         mustBeRead = false;
+    }
+
+    boolean coverAllFrom(long offset) {
+        return offset >= notedFrom;
     }
 
     /** The number of the first note of the block at an offset, or {@link #UNKNOWN}. */

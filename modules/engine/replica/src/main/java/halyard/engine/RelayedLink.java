@@ -3,7 +3,6 @@ package halyard.engine;
 import halyard.engine.sequencer.Convoy;
 import halyard.runtime.Link;
 import halyard.runtime.Mailbox;
-import halyard.shardprotocol.ChannelLink;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -101,14 +100,11 @@ public final class RelayedLink implements Link {
         return (int) Math.min(Integer.MAX_VALUE, committed - leftProcess);
     }
 
-    /** A channel's gateway ends it on the refusal, so the other workers keep their link. */
     @Override
     public void close() {
         if (open) {
             open = false;
-            if (!(socket instanceof ChannelLink)) {
-                toSequencer.post(socket::close);
-            }
+            toSequencer.post(socket::close);
         }
     }
 }

@@ -185,22 +185,25 @@ public final class Replies {
         }
     }
 
+    /** Whether the link wants no topic, and the history from there on is known to have nothing that all must hear. */
+    public boolean needsNothingFrom(long offset) {
+        return linkFilter != null && linkFilter.isEmpty() && linkFilter.eventFanOut.hasOnlyTopicsFrom(offset);
+    }
+
     /** Sends blocks straight from the history's memory. Returns their span, or -1 if they are only on disk. */
     public int recentEvents(EventFanOut.RecentBlocks history, long offset, int maxLength) {
         if (linkFilter != null && !linkFilter.wantsEverything()) {
             int span = linkFilter.eventFanOut.load(history, offset, maxLength);
             if (span > 0) {
-                commitExcerpts(linkFilter, beginEvents(offset, span).onlyTopics(onlyTopics(offset, span)));
+                beginEvents(offset, span);
+                commitData(events, linkFilter.dealLive(events.buffer(), events.limit() + Integer.BYTES));
             }
             return span;
         }
         beginEvents(offset, maxLength);
         int length = history.read(offset, events.buffer(), events.limit() + Integer.BYTES, maxLength);
         if (length > 0) {
-            if (linkFilter != null) {
-                linkFilter.eventFanOut.load(history, offset, length);
-            }
-            commitData(events.onlyTopics(onlyTopics(offset, length)), length);
+            commitData(events, length);
         }
         return length;
     }
@@ -462,13 +465,7 @@ public final class Replies {
 
     /** Ends a message whose last field is blocks. */
     private EventsEncoder beginEvents(long offset, int maxLength) {
-        return events.wrapAndApplyHeader(claim(maxLength), 0, header)
-                .historyOffset(offset)
-                .onlyTopics(Bool.NO);
-    }
-
-    private Bool onlyTopics(long offset, int length) {
-        return linkFilter != null && linkFilter.eventFanOut.concernsOnlyTopics(offset, length) ? Bool.YES : Bool.NO;
+        return events.wrapAndApplyHeader(claim(maxLength), 0, header).historyOffset(offset);
     }
 
     private void commitBlocks(MessageEncoderFlyweight message, long offset, DirectBuffer blocks, int length) {

@@ -8,7 +8,6 @@ import halyard.gateway.feed.FeedSettings;
 import halyard.gateway.pool.PoolSize;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.pool.WorkerPool;
-import halyard.gateway.uplink.Uplink;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Cores;
@@ -28,14 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The life of a node of kind {@code gateway} or {@code feed}. */
 public final class GatewayProcess {
-    /** Binary, feed, FIX, HTTP and WebSocket. */
-    private static final int CORES_A_WORKER = 5;
+    /** Those of the three listeners, and the feed keeper's. */
+    private static final int OTHER_CORES = 4;
 
-    /** For one in each pool, with their tables of instruments and room to collect. */
+    /** For its tables of instruments and room to collect. */
     private static final long HEAP_BYTES_A_WORKER = 256 << 20;
-
-    /** One thread reads and answers so many sockets sooner than two could pass the work between them. */
-    private static final int SESSIONS_TOGETHER = 32;
 
     /** A feed node's busy threads would otherwise wake for every batch, even with no subscriber. A quiet one is not held back. */
     private static final long FEED_NODE_BEAT_NS = 1_000_000;
@@ -46,7 +42,7 @@ public final class GatewayProcess {
     public static Host sized(Host host, GatewayNode node) {
         Venue venue = host.venue().current();
         int workers = workersOf(venue, node);
-        int streams = venue.shardCount() * CORES_A_WORKER * (workers + 1);
+        int streams = venue.shardCount() * (2 * workers + OTHER_CORES);
         return host.withSettings(GatewaySettings.sizedFor(Runtime.getRuntime().maxMemory(), descriptors(), streams))
                 .withWorkers(workers);
     }
@@ -59,7 +55,7 @@ public final class GatewayProcess {
         int shards = venue.shardCount();
         // The log takes the place of most of the cores' recent history.
         return host.withSettings(
-                        GatewaySettings.sizedFor(heapBytes, descriptors(), shards * CORES_A_WORKER * (workers + 1)))
+                        GatewaySettings.sizedFor(heapBytes, descriptors(), shards * 4 * (workers + OTHER_CORES)))
                 .asFeedNode(FeedService.ofFeedNode(
                         FeedSettings.ofFeedNode(heapBytes, shards), venue, node, workers, folder));
     }
@@ -74,7 +70,7 @@ public final class GatewayProcess {
             loop.setBeat(isFeedNode ? FEED_NODE_BEAT_NS : tuning.beatNs(host.site()));
             loop.wakePromptly();
             loop.logLongTurns();
-            loop.start(started -> startPool(host, loop, server -> {
+            loop.start(started -> serve(host, loop, server -> {
                 startOthers.run();
                 server.listen(address);
             }));
@@ -84,15 +80,12 @@ public final class GatewayProcess {
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop listener, Address address) {
-        return startPool(host, listener, server -> server.listen(address));
+        return serve(host, listener, server -> server.listen(address));
     }
 
-    /** The names of the threads that carry its binary orders. */
+    /** The names of the threads that carry its orders. */
     public static Stream<String> orderThreads(Venue venue, GatewayNode node) {
-        int workers = workersOf(venue, node);
-        return Stream.concat(
-                IntStream.rangeClosed(1, binaryWorkers(workers)).mapToObj(number -> "binary-" + number),
-                IntStream.rangeClosed(1, Uplink.threadsFor(workers)).mapToObj(number -> "uplink-" + number));
+        return IntStream.rangeClosed(1, workersOf(venue, node)).mapToObj(CoreThreads::nameOfOrderThread);
     }
 
     private static int workersOf(Venue venue, GatewayNode node) {
@@ -101,32 +94,16 @@ public final class GatewayProcess {
                 1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER);
     }
 
-    /** One that runs the uplink has the core that the other pools leave to that. */
-    private static int binaryWorkers(int workers) {
-        return workers > 1 && Uplink.threadsFor(workers) == 0 ? workers + 1 : workers;
-    }
-
-    private static Duty startPool(Host host, ChannelLoop listener, Consumer<BinaryServer> listen) {
-        host.startFeedKeeper(listener);
-        WorkerPool<BinaryServer> feeds = WorkerPool.ofFeeds(host.metersOf("feed"));
-        boolean runsUplink = host.uplink().isRunByFirstWorker();
-        int together = Math.min(SESSIONS_TOGETHER, host.limits().settings.sessions() / (2 * SESSIONS_TOGETHER));
-        var pool = new WorkerPool<BinaryServer>(host.metersOf("binary"), runsUplink ? together : 0);
-        int workers = binaryWorkers(host.workers());
-        pool.startWorkers(listener, "binary", workers, (loop, thread) -> newServer(host, loop, thread, feeds));
-        // Only session 0 goes to a feed's worker, and until then it stays with the listener.
-        return pool.listenOn(listener, thread -> newServer(host, listener, thread, feeds), server -> {
-            // After the others, since the first core may have to run the uplink.
-            feeds.startWorkers(
-                    listener, "feed", host.feed().workers(), (loop, thread) -> newServer(host, loop, thread, null));
-            listen.accept(server);
-        });
+    private static Duty serve(Host host, ChannelLoop listener, Consumer<BinaryServer> listen) {
+        // Only session 0 goes to a feed's thread, and until then it stays with the listener.
+        return host.serve(
+                "binary", true, listener, (thread, place, feeds) -> newServer(host, thread, place, feeds), listen);
     }
 
     private static BinaryServer newServer(
-            Host host, ChannelLoop loop, PoolThread<BinaryServer> thread, @Nullable WorkerPool<BinaryServer> feeds) {
-        var server = new BinaryServer(thread, host.newCore(loop, thread.meters()), feeds);
-        host.venue().listen(changed -> loop.execute(() -> server.update(changed)));
+            Host host, CoreThread thread, PoolThread<BinaryServer> place, @Nullable WorkerPool<BinaryServer> feeds) {
+        var server = new BinaryServer(place, thread.core, feeds);
+        host.venue().listen(changed -> thread.loop.execute(() -> server.update(changed)));
         return server;
     }
 

@@ -7,8 +7,6 @@ import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.feed.FeedSettings;
-import halyard.gateway.pool.PoolThread;
-import halyard.gateway.pool.WorkerPool;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.uplink.Uplink;
 import halyard.orders.Site;
@@ -24,13 +22,12 @@ import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
  * What an adapter knows of the node that it runs in. Safe from any thread.
  *
- * @param workers in each pool
+ * @param workers its order cores
  * @param startingCores see {@link TextCore#isGatewayStarting}
  * @param meters of each interface of a gateway, by its name: {@code binary}, {@code feed}, {@code http} or {@code fix}
  * @param folders those that an engine fills, by their use: {@code data} or {@code archive}
@@ -42,6 +39,7 @@ public record Host(
         VenueWatch venue,
         SharedLimits limits,
         int workers,
+        CoreThreads threads,
         Uplink uplink,
         FeedService feed,
         Logins logins,
@@ -59,6 +57,7 @@ public record Host(
                 venue,
                 new SharedLimits(GatewaySettings.DEFAULT),
                 0,
+                new CoreThreads(0, 0, 0),
                 new Uplink(venue.forDialling(), site, GatewaySettings.DEFAULT, 0),
                 feedOfGateway(venue, 0),
                 new Logins(),
@@ -70,7 +69,19 @@ public record Host(
 
     public Host withFolders(Map<String, Path> filled) {
         return new Host(
-                name, site, venue, limits, workers, uplink, feed, logins, startingCores, meters, filled, onFailure);
+                name,
+                site,
+                venue,
+                limits,
+                workers,
+                threads,
+                uplink,
+                feed,
+                logins,
+                startingCores,
+                meters,
+                filled,
+                onFailure);
     }
 
     public Host withSettings(GatewaySettings settings) {
@@ -83,26 +94,12 @@ public record Host(
 
     /** Call it last. */
     public Host withFeed(FeedService other) {
-        return new Host(
-                name, site, venue, limits, workers, uplink, other, logins, startingCores, meters, folders, onFailure);
+        return with(limits, workers, other, logins);
     }
 
     /** Its only workers are the feed's, and it takes any key as one for market data. Call it last. */
     public Host asFeedNode(FeedService own) {
-        var ownUplink = new Uplink(venue.forDialling(), site, limits.settings, 1);
-        return new Host(
-                name,
-                site,
-                venue,
-                limits,
-                0,
-                ownUplink,
-                own,
-                Logins.ofFeedNode(),
-                startingCores,
-                meters,
-                folders,
-                onFailure);
+        return with(limits, 0, own, Logins.ofFeedNode());
     }
 
     private static FeedService feedOfGateway(VenueWatch venue, int orderWorkers) {
@@ -111,48 +108,57 @@ public record Host(
                 FeedSettings.ofGateway(Runtime.getRuntime().maxMemory(), shards), shards, (orderWorkers + 1) / 2);
     }
 
-    private Host with(GatewaySettings settings, int workerCount) {
-        var sized = new Uplink(venue.forDialling(), site, settings, Uplink.threadsFor(workerCount));
+    private Host with(GatewaySettings settings, int orderCores) {
+        return with(new SharedLimits(settings), orderCores, feedOfGateway(venue, orderCores), logins);
+    }
+
+    private Host with(SharedLimits shared, int orderCores, FeedService service, Logins keys) {
         return new Host(
                 name,
                 site,
                 venue,
-                new SharedLimits(settings),
-                workerCount,
-                sized,
-                feedOfGateway(venue, workerCount),
-                logins,
+                shared,
+                orderCores,
+                new CoreThreads(orderCores, service.workers(), shared.settings.sessions()),
+                new Uplink(venue.forDialling(), site, shared.settings, orderCores),
+                service,
+                keys,
                 startingCores,
                 meters,
                 folders,
                 onFailure);
     }
 
-    /** Call it on the loop's thread, and run the core in each turn for good. With few workers, the first also runs the uplink. */
-    public GatewayCore newCore(Loop loop, Meters own) {
-        var core = new GatewayCore(venue.forDialling(), uplink, logins, limits, loop, own);
+    /** Call it on the loop's thread, and run the core in each turn for good. */
+    public GatewayCore newCore(Loop loop) {
+        var core = new GatewayCore(venue.forDialling(), uplink, logins, limits, loop);
         core.feeds.use(feed.hub());
         return core;
     }
 
-    /**
-     * Starts an interface's workers, and then has the listener's server listen. Call it on the listener's thread, and run what it
-     * returns in each turn.
-     */
-    public <S extends Duty> Duty startPool(
-            String interfaceName,
-            ChannelLoop listener,
-            BiFunction<ChannelLoop, PoolThread<S>, S> servers,
-            Consumer<S> listen) {
-        startFeedKeeper(listener);
-        var pool = new WorkerPool<S>(metersOf(interfaceName));
-        pool.startWorkers(listener, interfaceName, workers, servers);
-        return pool.listenOn(listener, thread -> servers.apply(listener, thread), listen);
+    /** Like {@link #newCore}. */
+    public CoreThread newThread(ChannelLoop loop) {
+        GatewayCore core = newCore(loop);
+        venue.listen(changed -> loop.execute(() -> core.update(changed)));
+        return new CoreThread(loop, core);
     }
 
-    /** Unless it runs already. It shares the parent's fate. */
-    void startFeedKeeper(Loop parent) {
-        feed.hub().startKeeper(() -> parent.spawn("feed-keeper", this::newKeeper));
+    /**
+     * Gives an interface's servers to the node's threads, which the first listener starts, and then has the listener's own
+     * listen. Call it on the listener's thread, and run what it returns in each turn.
+     *
+     * @param hasFeeds whether it has connections that send no orders
+     */
+    public <S extends Duty> Duty serve(
+            String interfaceName,
+            boolean hasFeeds,
+            ChannelLoop listener,
+            CoreThreads.Servers<S> servers,
+            Consumer<S> listen) {
+        feed.hub().startKeeper(() -> listener.spawn("feed-keeper", this::newKeeper));
+        threads.start(listener, this::newThread);
+        return threads.serve(
+                newThread(listener), metersOf(interfaceName), hasFeeds ? metersOf("feed") : null, servers, listen);
     }
 
     public void start(Map<Service, Address> services) {
@@ -176,12 +182,12 @@ public record Host(
     }
 
     private Duty newKeeper(Loop loop) {
-        var keeper = new FeedKeeper(feed, loop, () -> newCore(loop, new Meters()));
-        if (!feed.isOfFeedNode()) {
+        var keeper = new FeedKeeper(feed, loop, () -> newCore(loop));
+        if (!feed.isOfFeedNode() || !(loop instanceof ChannelLoop own)) {
             return keeper;
         }
         return nowNs -> {
-            uplink.spaceTurns(
+            own.spaceTurns(
                     limits.connections.taken() == 0
                                     && !feed.hub().needsBooks()
                                     && feed.hub().shardsInMemory() == 0

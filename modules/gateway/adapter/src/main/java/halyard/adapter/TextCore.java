@@ -10,12 +10,15 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** The core of one thread of a text protocol. Use it only on that thread. */
+/** A thread's core, as a text protocol's server has it. Use it only on that thread, and run it after the core in each turn. */
 public final class TextCore implements Duty {
     /** How long first clients wait while it has heard no shard, and so can serve nobody. Handshakes take long on busy cores. */
     private static final long KEYS_LIMIT_NS = TimeUnit.SECONDS.toNanos(1);
 
     public final GatewayCore core;
+
+    /** Where this protocol's sessions are counted. */
+    public final Meters meters;
 
     private final ChannelLoop loop;
     private final AtomicInteger startingCores;
@@ -25,12 +28,12 @@ public final class TextCore implements Duty {
     private boolean hasHeardAShard;
     private long limitNs = KEYS_LIMIT_NS;
 
-    public TextCore(Host host, Meters meters, ChannelLoop loop) {
-        this.loop = loop;
-        core = host.newCore(loop, meters);
+    public TextCore(Host host, CoreThread thread, Meters meters) {
+        this.meters = meters;
+        loop = thread.loop;
+        core = thread.core;
         startingCores = host.startingCores();
         startingCores.incrementAndGet();
-        host.venue().listen(changed -> loop.execute(() -> core.update(changed)));
     }
 
     /**
@@ -64,7 +67,7 @@ public final class TextCore implements Duty {
 
     @Override
     public long work(long nowNs) {
-        long dueNs = core.work(nowNs);
+        long dueNs = Long.MAX_VALUE;
         // By the core's clock, since a pause of this thread says nothing about the replicas.
         if (!hasHeardAShard && core.instruments().version() > 0) {
             hasHeardAShard = true;

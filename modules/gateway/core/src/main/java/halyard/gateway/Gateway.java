@@ -1,8 +1,9 @@
 package halyard.gateway;
 
 import halyard.gateway.base.GatewaySettings;
+import halyard.gateway.base.Meters;
 import halyard.gateway.binary.BinaryServer;
-import halyard.gateway.pool.PoolThread;
+import halyard.gateway.pool.WorkerPool;
 import halyard.gateway.session.GatewayCore;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
@@ -11,21 +12,27 @@ import halyard.venue.Venue;
 
 /** A whole gateway for the binary protocol on one loop, with no workers. */
 public final class Gateway implements Duty {
+    private final GatewayCore core;
     private final BinaryServer server;
 
     public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings) {
-        var core = new GatewayCore(venue, node.site(), loop, settings);
-        server = new BinaryServer(PoolThread.alone(loop, core.context.meters()), core, null);
+        core = new GatewayCore(venue, node.site(), loop, settings);
+        server = new WorkerPool<BinaryServer>(new Meters())
+                .add(loop, thread -> new BinaryServer(thread, core, null))
+                .server();
         server.listen(node.address());
     }
 
     /** See {@link GatewayCore#update}. */
     public void update(Venue venue) {
+        core.update(venue);
         server.update(venue);
     }
 
     @Override
     public long work(long nowNs) {
-        return server.work(nowNs);
+        long dueNs = Math.min(core.work(nowNs), server.work(nowNs));
+        core.send();
+        return dueNs;
     }
 }

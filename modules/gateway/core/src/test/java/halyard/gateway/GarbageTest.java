@@ -16,19 +16,8 @@ class GarbageTest {
         assertNoGarbage(GatewayBenchmark.BATCH / 2);
     }
 
-    @Test
-    void norDoesDealingTheEventsAmongWorkers() {
-        var benchmark = new GatewayBenchmark(50, 1, 0, GatewaySettings.DEFAULT.credit(), 3);
-        benchmark.run(5000); // Until its recent history has all its slices.
-
-        GatewayBenchmark.Cost cost = benchmark.run(1000);
-
-        assertThat(cost.framesToClients()).isEqualTo(1000L * GatewayBenchmark.BATCH);
-        assertThat(cost.bytesPerAction()).isLessThan(1);
-    }
-
     private static void assertNoGarbage(int credit) {
-        var benchmark = new GatewayBenchmark(50, 1, 1, credit, 0);
+        var benchmark = new GatewayBenchmark(50, 1, 1, credit);
         benchmark.run(2000);
         GatewayBenchmark.Cost cost = benchmark.run(1000);
 

@@ -8,13 +8,6 @@ import halyard.clientprotocol.sbe.SubmitEncoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.events.EventWriter;
 import halyard.gateway.base.GatewaySettings;
-import halyard.gateway.base.Meters;
-import halyard.gateway.base.SharedLimits;
-import halyard.gateway.binary.BinaryServer;
-import halyard.gateway.directory.Logins;
-import halyard.gateway.pool.PoolThread;
-import halyard.gateway.session.GatewayCore;
-import halyard.gateway.uplink.Uplink;
 import halyard.orders.Action;
 import halyard.orders.BookChange;
 import halyard.orders.Definitions;
@@ -28,11 +21,9 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Worker;
-import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
-import halyard.shardprotocol.sbe.OnChannelEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
@@ -73,9 +64,7 @@ final class GatewayBenchmark implements Loop {
 
     private final int foreignPerOwn;
     private final int credit;
-    /** The first has all the clients, and runs the uplink. */
-    private final List<Duty> workers = new ArrayList<>();
-
+    private final Duty gateway;
     private final List<Sink> replicas = new ArrayList<>();
     private final List<Sink> sessions = new ArrayList<>();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -105,7 +94,7 @@ final class GatewayBenchmark implements Loop {
     private long framesToClients;
 
     /** With less {@code credit} than a batch, the rest of each waits in the gateway's queue. */
-    GatewayBenchmark(int sessionCount, int foreignPerOwn, int wholeFeeds, int credit, int idleWorkers) {
+    GatewayBenchmark(int sessionCount, int foreignPerOwn, int wholeFeeds, int credit) {
         this.credit = credit;
         this.foreignPerOwn = foreignPerOwn;
         var address = new Address("nowhere", 1);
@@ -119,19 +108,12 @@ final class GatewayBenchmark implements Loop {
                 .toList();
         var firm = new Firm(1, "firm", 1, 100, List.of(Firm.digestOf(TestVenue.KEY)));
         var venue = new Venue(1, 1, engines, List.of(node), instruments, List.of(firm), Map.of(), Tuning.DEFAULT);
-        var uplink = Uplink.ofOneCore(venue, Site.NORTH, GatewaySettings.DEFAULT.withCredit(credit));
-        var server = new BinaryServer(PoolThread.alone(this, new Meters()), newCore(venue, uplink), null);
-        server.listen(address);
-        workers.add(server);
-        for (int i = 0; i < idleWorkers; i++) {
-            workers.add(newCore(venue, uplink));
-        }
-        takeTurns();
-        takeTurns();
+        gateway = new Gateway(venue, node, this, GatewaySettings.DEFAULT.withCredit(credit));
+        takeTurn();
         Sink primary = replicas.get(0);
         primary.handler.onOpen(primary);
-        takeTurns();
-        hearOnChannel(new ReplicaStatusEncoder()
+        takeTurn();
+        hear(new ReplicaStatusEncoder()
                 .wrapAndApplyHeader(frame, 0, shardHeader)
                 .phase(Phase.PRIMARY)
                 .epoch(3)
@@ -141,7 +123,7 @@ final class GatewayBenchmark implements Loop {
         echoFilter(1);
         List<Setting> seed = new Seed(venue).missingFrom(new Definitions(), 0, DirectoryPlan.of(venue));
         byte[] definitions = Setting.encode(seed);
-        hearOnChannel(new ShardRulesEncoder()
+        hear(new ShardRulesEncoder()
                 .wrapAndApplyHeader(frame, 0, shardHeader)
                 .position(0)
                 .putSettings(definitions, 0, definitions.length)
@@ -185,30 +167,22 @@ final class GatewayBenchmark implements Loop {
                 client.hear(frame, subscribe.limit());
             }
         }
-        takeTurns();
+        takeTurn();
         // The first version had no topics, and the second has all of these.
         echoFilter(2);
-        // With that, they have reached the shared stream.
-        hearOnChannel(events.wrapAndApplyHeader(frame, 0, shardHeader)
-                .historyOffset(0)
-                .putBlocks(blocks, 0, 0)
-                .limit());
         Arrays.setAll(submits, i -> new UnsafeBuffer(ByteBuffer.allocateDirect(128)));
         id.putStringWithoutLengthAscii(0, "a-");
         result.change = BookChange.ADDED;
     }
 
     public static void main(String[] arguments) {
-        for (int[] shape : new int[][] {
-            {10, 0, 0, 0}, {1000, 0, 0, 0}, {1000, 0, 0, 3}, {5000, 0, 0, 0}, {1000, 1, 1, 0}, {1000, 1, 10, 0}
-        }) {
-            var benchmark =
-                    new GatewayBenchmark(shape[0], shape[1], shape[2], GatewaySettings.DEFAULT.credit(), shape[3]);
+        for (int[] shape : new int[][] {{10, 0, 0}, {1000, 0, 0}, {5000, 0, 0}, {1000, 1, 1}, {1000, 1, 10}}) {
+            var benchmark = new GatewayBenchmark(shape[0], shape[1], shape[2], GatewaySettings.DEFAULT.credit());
             benchmark.run(10_000);
             Cost cost = benchmark.run(20_000);
             System.out.printf(
-                    "%d sessions, %d other events to each own, %d whole feeds, %d more workers: %.0f ns and %.2f bytes an own action%n",
-                    shape[0], shape[1], shape[2], shape[3], cost.nanosPerAction(), cost.bytesPerAction());
+                    "%d sessions, %d other events to each own, %d whole feeds: %.0f ns and %.2f bytes an own action%n",
+                    shape[0], shape[1], shape[2], cost.nanosPerAction(), cost.bytesPerAction());
         }
     }
 
@@ -226,11 +200,11 @@ final class GatewayBenchmark implements Loop {
             }
             for (long released = first + credit; released < actions; released += credit) {
                 releaseThrough(released);
-                takeTurns();
+                takeTurn();
             }
             releaseThrough(actions);
             replicas.get(0).hear(frame, eventsLength);
-            takeTurns();
+            takeTurn();
             nanos += System.nanoTime() - start;
         }
         double count = (double) turns * BATCH;
@@ -242,29 +216,16 @@ final class GatewayBenchmark implements Loop {
                 .wrapAndApplyHeader(frame, 0, shardHeader)
                 .version(version)
                 .limit();
+        hear(length);
+    }
+
+    private void hear(int length) {
         replicas.get(0).hear(frame, length);
-        hearOnChannel(length);
+        takeTurn();
     }
 
-    private void hearOnChannel(int length) {
-        var wrapped = new UnsafeBuffer(new byte[ChannelLink.PREFIX_LENGTH + length]);
-        wrapped.putBytes(ChannelLink.PREFIX_LENGTH, frame, 0, length);
-        for (int channel = 1; channel <= workers.size(); channel++) {
-            new OnChannelEncoder().wrapAndApplyHeader(wrapped, 0, shardHeader).channel(channel);
-            replicas.get(0).hear(wrapped, wrapped.capacity());
-        }
-        takeTurns();
-        takeTurns(); // For the uplink to carry what the later workers have sent.
-    }
-
-    private GatewayCore newCore(Venue venue, Uplink uplink) {
-        return new GatewayCore(venue, uplink, new Logins(), new SharedLimits(uplink.settings), this, new Meters());
-    }
-
-    private void takeTurns() {
-        for (int i = 0; i < workers.size(); i++) {
-            workers.get(i).work(0);
-        }
+    private void takeTurn() {
+        gateway.work(0);
     }
 
     private void releaseThrough(long orders) {
@@ -300,9 +261,7 @@ final class GatewayBenchmark implements Loop {
             }
         }
         writer.flush();
-        events.wrapAndApplyHeader(frame, 0, shardHeader)
-                .historyOffset(historyOffset)
-                .onlyTopics(halyard.shardprotocol.sbe.Bool.YES);
+        events.wrapAndApplyHeader(frame, 0, shardHeader).historyOffset(historyOffset);
         historyOffset += blocksLength;
         return events.putBlocks(blocks, 0, blocksLength).limit();
     }

@@ -19,7 +19,6 @@ import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
-import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.PresenceEntry;
@@ -29,7 +28,6 @@ import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
-import halyard.shardprotocol.sbe.CloseChannelDecoder;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
@@ -42,7 +40,6 @@ import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
-import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
@@ -60,7 +57,6 @@ import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.SessionsEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
-import halyard.shardprotocol.sbe.StopEventsDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.shardprotocol.sbe.UndecidedEncoder;
@@ -157,7 +153,7 @@ final class ScriptedReplica implements Duty {
         this.site = site;
         this.loop = loop;
         loop.start(started -> {
-            started.listen(address, 1 << 20, link -> new Peer(link, null));
+            started.listen(address, 1 << 20, link -> new Peer(link));
             return this;
         });
     }
@@ -211,14 +207,11 @@ final class ScriptedReplica implements Duty {
     }
 
     private List<Peer> links() {
-        return peers.stream().filter(peer -> peer.carrier.equals(peer)).toList();
+        return List.copyOf(peers);
     }
 
-    /** A link, or a channel in one. */
     private final class Peer implements LinkHandler {
         private final Link link;
-        private final Peer carrier;
-        private final Map<Integer, Peer> channels = new HashMap<>();
         private final MessageHeaderDecoder in = new MessageHeaderDecoder();
         private final Map<Long, ArrayDeque<byte[]>> views = new HashMap<>();
         private final long[] taken = new long[2];
@@ -227,23 +220,20 @@ final class ScriptedReplica implements Duty {
         private int following = -1;
         private int stoppedAt = -1;
 
-        Peer(Link link, @Nullable Peer carrier) {
-            this.carrier = carrier == null ? this : carrier;
+        Peer(Link link) {
             this.link = link;
         }
 
         @Override
         public void onClosed(Link closed) {
             linksClosed++;
-            peers.removeIf(peer -> peer.carrier.equals(this));
+            peers.remove(this);
         }
 
         @Override
         public void onFrame(Link from, DirectBuffer frame, int length) {
             switch (in.wrap(frame, 0).templateId()) {
                 case HelloDecoder.TEMPLATE_ID -> greet();
-                case OnChannelDecoder.TEMPLATE_ID -> onChannel(frame, length);
-                case CloseChannelDecoder.TEMPLATE_ID -> peers.remove(this);
                 case FollowDecoder.TEMPLATE_ID -> {
                     following = (int)
                             new FollowDecoder().wrapAndApplyHeader(frame, 0, in).historyOffset();
@@ -257,7 +247,7 @@ final class ScriptedReplica implements Duty {
                             .forEach(shard.books.rules()::apply);
                     shard.replicas.forEach(ScriptedReplica::publishRules);
                 }
-                case UnfollowDecoder.TEMPLATE_ID, StopEventsDecoder.TEMPLATE_ID -> {
+                case UnfollowDecoder.TEMPLATE_ID -> {
                     stoppedAt = following;
                     following = -1;
                 }
@@ -328,19 +318,6 @@ final class ScriptedReplica implements Duty {
             sendStatus();
         }
 
-        private void onChannel(DirectBuffer frame, int length) {
-            var inner = new UnsafeBuffer();
-            int number = ChannelLink.unwrap(frame, length, inner);
-            Peer channel = channels.get(number);
-            if (channel == null) {
-                channel = new Peer(new ChannelLink(link, number), this);
-                channels.put(number, channel);
-                channel.greet();
-            } else {
-                channel.onFrame(channel.link, inner, inner.capacity());
-            }
-        }
-
         void sendRules() {
             byte[] settings = Setting.encode(shard.books.rules().forGateways(0));
             send(frame -> new ShardRulesEncoder()
@@ -378,7 +355,6 @@ final class ScriptedReplica implements Duty {
                 send(frame -> new EventsEncoder()
                         .wrapAndApplyHeader(frame, 0, out)
                         .historyOffset(following)
-                        .onlyTopics(Bool.NO)
                         .putBlocks(blocks, 0, blocks.capacity())
                         .limit());
                 following = end;
@@ -401,11 +377,11 @@ final class ScriptedReplica implements Duty {
                 var action = new Action();
                 entry.read(entries);
                 action.read(entries);
-                carrier.taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
+                taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
                 submit(entry.attempt, submits.epoch(), action);
             }
             if (!withholding) {
-                carrier.release(Integer.MAX_VALUE, Integer.MAX_VALUE);
+                release(Integer.MAX_VALUE, Integer.MAX_VALUE);
             }
         }
 

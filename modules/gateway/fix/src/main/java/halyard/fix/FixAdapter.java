@@ -41,10 +41,11 @@ public final class FixAdapter implements TextAdapter {
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop loop, Address address) {
-        return host.<FixServer>startPool(
+        return host.<FixServer>serve(
                 Service.FIX.toString(),
+                false,
                 loop,
-                (own, thread) -> new FixServer(host, own, thread, address),
+                (own, thread, feeds) -> new FixServer(host, own, thread, address),
                 FixServer::listen);
     }
 }

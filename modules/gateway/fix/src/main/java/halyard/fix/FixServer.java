@@ -1,5 +1,6 @@
 package halyard.fix;
 
+import halyard.adapter.CoreThread;
 import halyard.adapter.Host;
 import halyard.adapter.TextCore;
 import halyard.fix.reports.SharedCaches;
@@ -26,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The FIX connections on one thread of a pool. */
+/** The FIX connections on one thread. */
 public final class FixServer implements Duty, Connection.Acceptor {
     static final int MAX_STRANGERS = 4096;
 
@@ -59,14 +60,14 @@ public final class FixServer implements Duty, Connection.Acceptor {
     private long reachedNs;
     private long nextTickNs;
 
-    FixServer(Host host, ChannelLoop loop, PoolThread<FixServer> thread, Address address) {
+    FixServer(Host host, CoreThread core, PoolThread<FixServer> thread, Address address) {
         this.thread = thread;
 
-        this.loop = loop;
+        loop = core.loop;
         this.address = address;
-        text = new TextCore(host, thread.meters(), loop);
+        text = new TextCore(host, core, thread.meters());
         shares = new ThreadShares(
-                new FixThread(loop, text.core),
+                new FixThread(loop, text.core, text.meters),
                 new SharedCaches(host.limits(), host.workers(), loop.random().nextLong()));
         places = host.limits().placesOf("FIX sessions", MAX_SESSIONS);
         connections = host.limits().connections;

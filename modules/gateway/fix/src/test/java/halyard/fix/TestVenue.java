@@ -12,8 +12,6 @@ import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FreePorts;
 import halyard.fix.resume.Mark;
 import halyard.gateway.base.GatewaySettings;
-import halyard.gateway.base.Meters;
-import halyard.gateway.pool.PoolThread;
 import halyard.gateway.session.GatewayCore;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -21,6 +19,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Disk;
+import halyard.runtime.Duty;
 import halyard.runtime.FileDisk;
 import halyard.runtime.Loop;
 import halyard.runtime.NettyLoop;
@@ -174,11 +173,15 @@ public final class TestVenue implements AutoCloseable {
         var host = new Host(site + "-gateway", site, new VenueWatch(folder.resolve("venue.toml")), failures::add);
         var loop = new NettyLoop(site + "-watched", 0, failures::add);
         loop.start(started -> {
-            var server = new FixServer(host, loop, PoolThread.alone(loop, new Meters()), address);
-            server.listen();
+            var served = new CompletableFuture<FixServer>();
+            Duty duty = host.<FixServer>serve(
+                    "fix", false, loop, (own, thread, feeds) -> new FixServer(host, own, thread, address), server -> {
+                        served.complete(server);
+                        server.listen();
+                    });
             return nowNs -> {
-                watcher.accept(server);
-                return server.work(nowNs);
+                watcher.accept(served.join());
+                return duty.work(nowNs);
             };
         });
         Objects.requireNonNull(engines.get(site)).add(loop);

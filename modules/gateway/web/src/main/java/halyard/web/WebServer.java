@@ -1,9 +1,8 @@
 package halyard.web;
 
+import halyard.adapter.CoreThread;
 import halyard.adapter.Host;
 import halyard.adapter.TextCore;
-import halyard.gateway.pool.PoolThread;
-import halyard.gateway.pool.WorkerPool;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
@@ -17,48 +16,36 @@ import halyard.web.socket.SocketServer;
 import halyard.web.viewers.Viewers;
 import io.netty.channel.socket.SocketChannel;
 
-/**
- * Serves docs/http.md, on one thread of a pool. Requests and WebSockets each have a core of their own, because a core lets a session log on only
- * once, and a firm must be able to send orders over HTTP while it reads their reports over a WebSocket.
- */
+/** Serves docs/http.md, on one thread. */
 public final class WebServer implements Duty {
-    private final TextCore requestCore;
-    private final TextCore socketCore;
+    private final TextCore text;
     private final Peers peers;
     private final Api api;
     private final MarketData market;
     private final Viewers viewers;
     private final SocketServer sockets;
 
-    private WebServer(Host host, ChannelLoop loop, WebThreads threads, Peers.Limits limits) {
-        PoolThread<WebServer> thread = threads.own();
-        requestCore = new TextCore(host, thread.meters(), loop);
-        socketCore = threads.isFeedThread() ? requestCore : new TextCore(host, thread.meters(), loop);
-        peers = new Peers(loop, limits, host.limits(), this::recoverFrom);
+    private WebServer(Host host, CoreThread own, WebThreads threads, Peers.Limits limits) {
+        ChannelLoop loop = own.loop;
+        text = new TextCore(host, own, threads.own().meters());
+        peers = new Peers(loop, limits, host.limits(), text.core::recoverFrom);
         host.logins()
                 .listen(() ->
                         loop.execute(() -> peers.review(login -> host.logins().renew(login) != null)));
-        market = new MarketData(requestCore, host.feed().hub(), loop);
-        viewers = new Viewers(host, requestCore.core);
-        sockets = new SocketServer(host, threads, socketCore, viewers, market);
-        api = new Api(host, threads, requestCore, viewers, market, sockets);
+        market = new MarketData(text, host.feed().hub(), loop);
+        viewers = new Viewers(host, text.core);
+        sockets = new SocketServer(host, threads, text, viewers, market);
+        api = new Api(host, threads, text, viewers, market, sockets);
     }
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop loop, Address address, Peers.Limits limits) {
-        WorkerPool<WebServer> feeds = WorkerPool.ofFeeds(host.metersOf("feed"));
-        return host.<WebServer>startPool(
+        return host.<WebServer>serve(
                 Service.HTTP.toString(),
+                true,
                 loop,
-                (own, thread) -> new WebServer(host, own, new WebThreads(thread, feeds), limits),
-                server -> {
-                    feeds.startWorkers(
-                            loop,
-                            "web-feed",
-                            host.feed().workers(),
-                            (own, thread) -> new WebServer(host, own, new WebThreads(thread, null), limits));
-                    server.listen(loop, address);
-                });
+                (own, thread, feeds) -> new WebServer(host, own, new WebThreads(thread, feeds), limits),
+                server -> server.listen(loop, address));
     }
 
     /** Takes an HTTP connection from another thread, where its request was due to be read at {@code dueNs}. */
@@ -77,7 +64,7 @@ public final class WebServer implements Duty {
         loop.listenForText(address, channel -> {
             Peer peer = peers.accept(channel);
             HttpConnection.serve(peer, api);
-            peer.waitsForStart(requestCore, true);
+            peer.waitsForStart(text, true);
         });
     }
 
@@ -93,19 +80,12 @@ public final class WebServer implements Duty {
 
     /** There is no telling whose work was cut short. */
     private void closeAllAfter(RuntimeException failure) {
-        recoverFrom(failure);
+        text.core.recoverFrom(failure);
         peers.closeAll();
     }
 
-    private void recoverFrom(RuntimeException failure) {
-        requestCore.core.recoverFrom(failure);
-        socketCore.core.recoverFrom(failure);
-    }
-
     private long takeTurn(long nowNs) {
-        long dueNs = Math.min(
-                requestCore.work(nowNs), socketCore.equals(requestCore) ? Long.MAX_VALUE : socketCore.work(nowNs));
-        dueNs = Math.min(dueNs, Math.min(market.work(nowNs), viewers.work(nowNs)));
+        long dueNs = Math.min(text.work(nowNs), Math.min(market.work(nowNs), viewers.work(nowNs)));
         return Math.min(dueNs, peers.work(nowNs));
     }
 }

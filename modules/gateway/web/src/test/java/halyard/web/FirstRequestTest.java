@@ -49,12 +49,12 @@ class FirstRequestTest extends VenueTest {
         try (var loop = new NettyLoop("fresh", 0, ready::completeExceptionally)) {
             loop.mute();
             loop.start(on -> {
-                var text = new TextCore(host, new Meters(), loop);
+                var text = new TextCore(host, host.newThread(loop), new Meters());
                 text.awaitStart(false, () -> ready.complete(text.core.knowsAllListings()));
                 new CompletableFuture<Boolean>()
                         .completeOnTimeout(true, 1100, TimeUnit.MILLISECONDS)
                         .join();
-                return text;
+                return nowNs -> Math.min(text.core.work(nowNs), text.work(nowNs));
             });
 
             assertThat(ready.join()).isTrue();

@@ -72,7 +72,7 @@ class ListingTest extends VenueTest {
         north.get("/v1/instruments").ok();
         venue.freeze(Site.values());
         try {
-            var fresh = new Caller(venue.newServer(Site.WEST), "key-1");
+            var fresh = new Caller(venue.newServerOnNewCores(Site.WEST), "key-1");
 
             assertThat(fresh.get("/v1/instruments").status()).isEqualTo(503);
             var started = new Caller(venue.newServerOnThisFile(Site.WEST), "key-1");

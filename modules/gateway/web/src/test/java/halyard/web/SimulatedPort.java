@@ -10,10 +10,6 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.base.GatewaySettings;
-import halyard.gateway.base.Meters;
-import halyard.gateway.binary.BinaryServer;
-import halyard.gateway.pool.PoolThread;
-import halyard.gateway.session.GatewayCore;
 import halyard.orders.AccountRanges;
 import halyard.orders.KeyRole;
 import halyard.orders.Site;
@@ -75,10 +71,7 @@ public final class SimulatedPort {
 
     private void startGateway() {
         var host = new Host("gateway", Site.NORTH, VenueWatch.fixed(plan()), failure -> {}).withSettings(settings);
-        gateway.start(loop -> {
-            GatewayCore core = host.newCore(loop, new Meters());
-            return new BinaryServer(PoolThread.alone(loop, new Meters()), core, null);
-        });
+        gateway.start(host::newCore);
         FakeChannelLoop.spawn(gateway, loop -> WebServer.listen(host, loop, PORT, Peers.Limits.DEFAULT));
         world.runFor(1000 * MS);
     }

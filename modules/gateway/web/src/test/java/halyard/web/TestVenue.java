@@ -117,6 +117,11 @@ final class TestVenue implements AutoCloseable {
         return newServer(host(site));
     }
 
+    /** It knows the keys, but its cores have yet to hear a shard. */
+    Address newServerOnNewCores(Site site) {
+        return newServer(host(site).withWorkers(2));
+    }
+
     /** On a gateway that has just started, and never gets a later venue file. */
     Address newServerOnThisFile(Site site) {
         return newServer(new Host("fresh", site, new VenueWatch(watch.file()), failures::add));

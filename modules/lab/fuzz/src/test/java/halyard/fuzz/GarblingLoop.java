@@ -6,9 +6,7 @@ import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
-import halyard.shardprotocol.sbe.OnChannelDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -136,14 +134,11 @@ final class GarblingLoop implements ForwardingLoop {
         if (header.schemaId() != schemaId) {
             return List.of(bytes);
         }
-        // An edit is meant for the frame inside a channel's.
-        int start = header.templateId() == OnChannelDecoder.TEMPLATE_ID ? ChannelLink.PREFIX_LENGTH : 0;
-        header.wrap(frame, start);
         int ordinal = heardByTemplate.getAndIncrement(header.templateId());
         int copies = 1;
         for (Edit edit : edits) {
-            if (edit.templateId == header.templateId() && edit.ordinal == ordinal && bytes.length > start) {
-                int at = start + edit.offset % (bytes.length - start);
+            if (edit.templateId == header.templateId() && edit.ordinal == ordinal && bytes.length > 0) {
+                int at = edit.offset % bytes.length;
                 switch (edit.change) {
                     case SET_BYTE -> bytes[at] = edit.value;
                     case FILL_WORD -> Arrays.fill(bytes, at, Math.min(bytes.length, at + Long.BYTES), edit.value);

@@ -82,7 +82,7 @@ final class SimulatedGateway {
         }
     }
 
-    /** From now on it also has a pool for FIX and one for HTTP, as a node with those addresses does. */
+    /** From now on it also serves FIX and HTTP, as a node with those addresses does. */
     void serveText() {
         serve(Service.FIX, (thread, address) -> FixAdapter.listen(host, thread, address));
         serve(Service.HTTP, (thread, address) -> WebServer.listen(host, thread, address, Peers.Limits.DEFAULT));

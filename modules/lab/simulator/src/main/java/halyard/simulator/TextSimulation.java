@@ -103,15 +103,15 @@ final class TextSimulation {
     private void strikePorts(long meanGapNs, boolean skewsClocks) {
         world.after(random.nextLong(2 * meanGapNs), () -> {
             if (!isHealed) {
-                Service service = random.nextBoolean() ? Service.FIX : Service.HTTP;
-                strike(service, venue.gateway(venue.anySite()).port(service).thread(), skewsClocks);
+                strike(venue.gateway(venue.anySite()).loop(), skewsClocks);
                 strikePorts(meanGapNs, skewsClocks);
             }
         });
     }
 
-    private void strike(Service service, FakeLoop thread, boolean skewsClocks) {
-        String where = " at " + thread.name() + "'s " + service + " port";
+    /** All of a gateway's threads, since its protocols share them. */
+    private void strike(FakeLoop thread, boolean skewsClocks) {
+        String where = " at " + thread.name();
         long lastsNs = random.nextLong(1500 * MS);
         switch (random.nextInt(skewsClocks ? 4 : 3)) {
             case 0 -> {

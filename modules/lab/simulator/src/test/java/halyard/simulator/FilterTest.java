@@ -16,11 +16,9 @@ import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
-import halyard.shardprotocol.sbe.OnChannelDecoder;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Objects;
@@ -219,9 +217,6 @@ final class FilterTest {
                 @Override
                 public void onFrame(Link link, DirectBuffer frame, int length) {
                     int kind = header.wrap(frame, 0).templateId();
-                    if (kind == OnChannelDecoder.TEMPLATE_ID) {
-                        kind = header.wrap(frame, ChannelLink.PREFIX_LENGTH).templateId();
-                    }
                     bytes += kind == EventsDecoder.TEMPLATE_ID || kind == HistoryPageDecoder.TEMPLATE_ID ? length : 0;
                     handler.onFrame(link, frame, length);
                 }

@@ -6,7 +6,7 @@ import halyard.orders.Site;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The ports of a gateway share its uplink. */
+/** The ports of a gateway share its cores. */
 final class PortsOfOneGatewayTest extends PlainScenario {
     private static final String LOGON = "'type': 'logon', 'key': '" + SimulatedVenue.KEY + "', 'session': ";
 

@@ -123,7 +123,10 @@ final class ReplacedSiteTest extends Scenario {
         cut(north, west);
         tenantOf(Site.SOUTH).loop().pause();
         north.loop().pause();
-        restartProcess(west);
+        FakeDisk unwritten = west.disk.copy();
+        west.kill();
+        west.disk.restore(unwritten); // A process may get its write done as it dies.
+        west.startIfDown();
         runUntil("the former tenant to lead", 3 * SECOND, () -> south.isIn(Phase.PRIMARY));
         trade(south, 3);
         long acked = venue.ackedThrough(1);

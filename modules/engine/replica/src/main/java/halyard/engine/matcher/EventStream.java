@@ -13,6 +13,9 @@ final class EventStream {
     private static final int MAX_MESSAGE = 128 << 10;
     private static final long BACKLOG_RETRY_NS = 1_000_000;
     private static final long DAMAGE_RETRY_NS = 100_000_000;
+    /** A link that wants no topic hears this often how far the history has come. */
+    private static final long REST_NS = 10_000_000;
+
     private static final long STOPPED = -1;
 
     private final History history;
@@ -26,6 +29,7 @@ final class EventStream {
     private boolean reading;
     private boolean failed;
     private long retryNs;
+    private long restsUntilNs;
 
     EventStream(History history, Link link, Replies replies, Queries queries) {
         this.history = history;
@@ -51,6 +55,10 @@ final class EventStream {
         upTo = newUpTo;
     }
 
+    void endRest() {
+        restsUntilNs = 0;
+    }
+
     boolean isRunning() {
         return cursor != STOPPED;
     }
@@ -71,12 +79,19 @@ final class EventStream {
         if (reading || nowNs < retryNs || !hasMore()) {
             return Long.MAX_VALUE;
         }
+        if (nowNs < restsUntilNs && replies.needsNothingFrom(cursor)) {
+            return restsUntilNs;
+        }
         if (link.backlog() > MAX_BACKLOG) {
             return nowNs + BACKLOG_RETRY_NS;
         }
         int sent = replies.recentEvents(recent, cursor, (int) Math.min(MAX_MESSAGE, end() - cursor));
         if (sent > 0) {
             cursor += sent;
+            if (!hasMore()) {
+                // All that rest end it together, and so share one reading of the history.
+                restsUntilNs = (nowNs / REST_NS + 1) * REST_NS;
+            }
             return hasMore() ? nowNs : Long.MAX_VALUE;
         }
         reading = true;

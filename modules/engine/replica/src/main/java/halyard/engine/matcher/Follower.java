@@ -24,11 +24,10 @@ import halyard.shardprotocol.sbe.QuerySessionsDecoder;
 import halyard.shardprotocol.sbe.QueryTripsDecoder;
 import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
-import halyard.shardprotocol.sbe.StopEventsDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
 import org.agrona.DirectBuffer;
 
-/** The matcher's side of a channel of an {@link InboundLink}: its stream of events, its queries, and any file that it is copying. */
+/** The matcher's side of an {@link InboundLink}: its stream of events, its queries, and any file that it is copying. */
 final class Follower {
     final Replies replies;
 
@@ -66,6 +65,7 @@ final class Follower {
     /** Its {@link InboundLink} has checked that the link's role may ask this. */
     void onRequest(DirectBuffer frame) {
         link.onRequestRead(frame.capacity());
+        events.endRest();
         try {
             if (link.isOpen()) {
                 serve(request.wrap(frame));
@@ -112,7 +112,6 @@ final class Follower {
                 events.stop();
                 replies.unfilter();
             }
-            case StopEventsDecoder.TEMPLATE_ID -> events.stop();
             case FilterDecoder.TEMPLATE_ID -> replies.filter(eventFanOut, request.as(new FilterDecoder()));
             case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
 

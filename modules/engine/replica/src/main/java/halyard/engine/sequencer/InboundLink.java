@@ -12,16 +12,13 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Role;
-import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfDecoder;
-import halyard.shardprotocol.sbe.CloseChannelDecoder;
 import halyard.shardprotocol.sbe.GatewayLinkDecoder;
 import halyard.shardprotocol.sbe.HandoverDecoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
-import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.QueryLevelsDecoder;
@@ -29,19 +26,15 @@ import halyard.shardprotocol.sbe.QueryOtherFilesDecoder;
 import halyard.shardprotocol.sbe.QueryOverrideDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.venue.Venue;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One link from a gateway, an operator or a peer, on the sequencer's thread. It takes commands, and has one status,
- * clock and credit. Attempts and queries belong to an {@link InboundChannel}: its own, or that of one of a gateway's workers.
+ * clock and credit. Attempts and queries go to its {@link InboundRequests}.
  */
 public final class InboundLink implements LinkHandler {
     /** What all of a replica's callers use. */
@@ -64,23 +57,19 @@ public final class InboundLink implements LinkHandler {
     private static final long MAX_SILENCE_AFTER_PING_NS = 1_200_000_000;
 
     private static final int MAX_BACKLOG = 256 << 20;
-    private static final int MAX_CHANNELS = 1024;
 
     private final Desk desk;
     private final Consumer<InboundLink> onIdentified;
+    private final Runnable onChanged;
     private final Link link;
     private final Replies replies;
     private final Request request = new Request();
-    private final UnsafeBuffer inner = new UnsafeBuffer();
     private final PingDecoder ping = new PingDecoder();
     private final TransitClock transit = new TransitClock();
-    private final Int2ObjectHashMap<InboundChannel> channels = new Int2ObjectHashMap<>();
-    /** A turn visits only these, so that it costs the same however many workers a gateway has. */
-    private final List<InboundChannel> busyChannels = new ArrayList<>();
 
     private @Nullable LinkHandler peer;
     // Both are set by the Hello.
-    private @Nullable InboundChannel own;
+    private @Nullable InboundRequests requests;
     private Credits.@Nullable Account account;
     private boolean closed;
     private int level = Integer.MAX_VALUE;
@@ -92,8 +81,9 @@ public final class InboundLink implements LinkHandler {
     private long dialer;
     private int generation;
 
-    /** {@code onIdentified} hears when a gateway has said which of its links this is. */
-    InboundLink(Desk desk, Link link, Consumer<InboundLink> onIdentified) {
+    /** {@code onIdentified} hears when a gateway has said which of its links this is, and {@code onChanged} when it needs {@link #work}. */
+    InboundLink(Desk desk, Link link, Consumer<InboundLink> onIdentified, Runnable onChanged) {
+        this.onChanged = onChanged;
         this.onIdentified = onIdentified;
         this.desk = desk;
         this.link = link;
@@ -116,6 +106,10 @@ public final class InboundLink implements LinkHandler {
         return level;
     }
 
+    void oweStatus() {
+        statusDue = true;
+    }
+
     boolean isStatusDue() {
         return statusDue;
     }
@@ -129,37 +123,34 @@ public final class InboundLink implements LinkHandler {
     }
 
     void sendStatus(Phase phase, boolean diskIsStuck, long openOrders, String note, long nowNs) {
-        if (own == null) {
+        statusDue = false;
+        if (requests == null) {
             return;
         }
         Phase shown = diskIsStuck && phase == Phase.BACKUP ? Phase.STUCK : phase;
         long micros = desk.replication.clock().microsAt(nowNs);
         long booksMicros = desk.census.booksMicros();
-        Consumer<Replies> status = to -> to.status(
+        replies.status(
                 shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, booksMicros, note);
-
-        status.accept(replies);
-        channels.values().forEach(channel -> channel.greet(status));
-        statusDue = false;
     }
 
     void flush() {
         link.flush();
     }
 
-    void work(long nowNs, long ownPauseNs) {
+    /** Returns whether it needs the next turn too. */
+    boolean work(long nowNs, long ownPauseNs) {
         heardNs += ownPauseNs;
         if (nowNs - heardNs > maxSilenceNs
                 || link.backlog() > MAX_BACKLOG
                 || level < desk.replication.levels().inForce()) {
             link.close();
         }
-        for (int i = busyChannels.size() - 1; i >= 0; i--) {
-            busyChannels.get(i).work(nowNs);
-            if (!busyChannels.get(i).isBusy()) {
-                busyChannels.remove(i);
-            }
+        if (requests == null || !requests.isBusy()) {
+            return false;
         }
+        requests.work(nowNs);
+        return requests.isBusy();
     }
 
     @Override
@@ -195,7 +186,10 @@ public final class InboundLink implements LinkHandler {
             peer.onClosed(from);
         }
         closed = true;
-        forEachChannel(InboundChannel::close);
+        onChanged.run();
+        if (requests != null) {
+            requests.close();
+        }
         if (account != null) {
             account.close();
         }
@@ -204,52 +198,18 @@ public final class InboundLink implements LinkHandler {
     /** Returns whether the frame has attempts that are still to be read. */
     private boolean read(DirectBuffer frame) {
         int templateId = request.wrap(frame);
-        if (own == null) {
+        if (requests == null) {
             greet(frame, templateId);
             return false;
         }
-        if (templateId == OnChannelDecoder.TEMPLATE_ID) {
-            return readOnChannel(ChannelLink.unwrap(frame, frame.capacity(), inner));
+        if (!requests.permits(request, templateId) || obey(templateId)) {
+            return false;
         }
-        return own.permits(request, templateId) && !obey(templateId) && readFor(own, templateId, frame);
-    }
-
-    private boolean readOnChannel(int number) {
-        int templateId = request.wrap(inner);
-        InboundChannel channel = channels.get(number);
-        if (channel == null) {
-            if (templateId != GatewayLinkDecoder.TEMPLATE_ID || !identified || channels.size() == MAX_CHANNELS) {
-                throw new MalformedDataException("channel " + number + " is not open");
-            }
-            channels.put(number, newChannel(new ChannelLink(link, number)));
-            statusDue = true;
-        } else if (templateId == CloseChannelDecoder.TEMPLATE_ID) {
-            channels.remove(number).close();
-            busyChannels.remove(channel);
-        } else {
-            return channel.permits(request, templateId) && readFor(channel, templateId, inner);
-        }
-        return false;
-    }
-
-    private boolean readFor(InboundChannel channel, int templateId, DirectBuffer frame) {
-        boolean wasBusy = channel.isBusy();
-        boolean more = channel.read(request, templateId, frame, heardNs);
-        if (!wasBusy && channel.isBusy()) {
-            busyChannels.add(channel);
+        boolean more = requests.read(request, templateId, frame, heardNs);
+        if (requests.isBusy()) {
+            onChanged.run();
         }
         return more && desk.arrivals.readGroup();
-    }
-
-    private InboundChannel newChannel(Link carrier) {
-        return new InboundChannel(desk, carrier, transit, Objects.requireNonNull(account));
-    }
-
-    private void forEachChannel(Consumer<InboundChannel> action) {
-        if (own != null) {
-            action.accept(own);
-        }
-        channels.values().forEach(action);
     }
 
     private void onCommand(List<Control> controls, OptionalLong rulesHash) {
@@ -297,11 +257,12 @@ public final class InboundLink implements LinkHandler {
         // Finality needs several turns, so a burst should wait once, in the socket, and not in each of them.
         link.setReadPerTurn(0);
         account = desk.credits.open(replies);
-        own = newChannel(link);
+        requests = new InboundRequests(desk, link, transit, account);
         statusDue = true;
+        onChanged.run();
     }
 
-    /** Returns false for a request that is a channel's. */
+    /** Returns false for a request that is for the {@link InboundRequests}. */
     private boolean obey(int templateId) {
         switch (templateId) {
             case PingDecoder.TEMPLATE_ID -> {

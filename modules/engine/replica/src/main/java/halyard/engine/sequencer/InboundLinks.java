@@ -14,7 +14,11 @@ import java.util.function.Supplier;
 
 /** A replica's links from gateways, operators and peers that copy, and the status that it keeps telling them. */
 public final class InboundLinks {
-    private static final int MAX_CALLERS = 1024;
+    /** Each of a gateway's threads is one. */
+    private static final int MAX_CALLERS = 8192;
+
+    /** Each takes a system call, and a turn that sent them all would hold up its orders. */
+    private static final int ROUTINE_STATUSES_A_TURN = 8;
 
     private final InboundLink.Desk desk;
     private final Supplier<String> note;
@@ -28,7 +32,13 @@ public final class InboundLinks {
     private String announcedNote = "";
     private long logNoteNs = Long.MAX_VALUE;
     private long nextStatusNs;
+    /** By then the statuses of a round go at once, since turns are long. */
+    private long hurryNs;
+
     private long nextRepeatNs;
+    private int oldestGateway = Levels.NO_GATEWAY;
+    /** Other turns visit no link, so they cost the same however many there are. */
+    private boolean needsVisit;
 
     /** The note tells operators what the replica is waiting for, if anything. */
     public InboundLinks(InboundLink.Desk desk, Census census, Supplier<String> note) {
@@ -63,7 +73,7 @@ public final class InboundLinks {
     }
 
     public LinkHandler accept(Link link) {
-        var inboundLink = new InboundLink(desk, link, this::keepNewestLink);
+        var inboundLink = new InboundLink(desk, link, this::keepNewestLink, () -> needsVisit = true);
         all.add(inboundLink);
         if (all.size() > MAX_CALLERS) {
             link.close();
@@ -73,25 +83,41 @@ public final class InboundLinks {
 
     /** Sends the credit and the statuses that are due. Returns the next deadline. */
     public long work(Phase current, boolean diskIsStuck, long backlog, long nowNs, long ownPauseNs) {
-        boolean announce =
-                nowNs >= nextStatusNs || current != phase || desk.replication().epoch() != epoch;
+        boolean hasChanged = current != phase || desk.replication().epoch() != epoch;
+        boolean announce = hasChanged || nowNs >= nextStatusNs;
         if (announce) {
+            hurryNs = nextStatusNs + statusIntervalNs / 16;
             nextStatusNs = nowNs + statusIntervalNs;
             phase = current;
             epoch = desk.replication().epoch();
             announceNote(note.get(), nowNs);
+            all.forEach(InboundLink::oweStatus);
         }
         desk.credits().release(backlog, announce);
+        boolean owesStatuses = (announce || needsVisit || ownPauseNs > 0)
+                && visit(
+                        hasChanged || nowNs >= hurryNs ? all.size() : ROUTINE_STATUSES_A_TURN,
+                        diskIsStuck,
+                        nowNs,
+                        ownPauseNs);
+        desk.replication().levels().update(census.featureLevel(), oldestGateway);
+        return owesStatuses ? nowNs : nextStatusNs;
+    }
+
+    /** Returns whether more statuses are due. */
+    private boolean visit(int mostStatuses, boolean diskIsStuck, long nowNs, long ownPauseNs) {
+        needsVisit = false;
         int gateways = 0;
-        int oldestGateway = Levels.NO_GATEWAY;
+        int statuses = 0;
+        oldestGateway = Levels.NO_GATEWAY;
         for (int i = all.size() - 1; i >= 0; i--) {
             InboundLink inboundLink = all.get(i);
             if (inboundLink.isFinished()) {
                 all.remove(i);
                 continue;
             }
-            inboundLink.work(nowNs, ownPauseNs);
-            if (announce || inboundLink.isStatusDue()) {
+            needsVisit |= inboundLink.work(nowNs, ownPauseNs);
+            if (inboundLink.isStatusDue() && statuses++ < mostStatuses) {
                 inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), announcedNote, nowNs);
             }
             if (inboundLink.isLiveGateway()) {
@@ -99,8 +125,8 @@ public final class InboundLinks {
             }
         }
         desk.replication().setGateways(gateways);
-        desk.replication().levels().update(census.featureLevel(), oldestGateway);
-        return nextStatusNs;
+        needsVisit |= statuses > mostStatuses;
+        return statuses > mostStatuses;
     }
 
     /** For the middle of a long turn. A change waits for {@link #work}. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a node serves the public feed. Only a feed node has the last three.
  *
- * @param workers for subscribers, in each of two pools: binary and web
+ * @param workers the threads for subscribers
  * @param relay where other feed nodes follow it
  * @param upstream the relay of the feed node that it follows
  */

@@ -1,19 +1,21 @@
 package halyard.gateway.base;
 
-import halyard.gateway.uplink.WorkerPort;
 import halyard.orders.Site;
 import halyard.runtime.Loop;
 import halyard.venue.Venue;
 
-/** What every part of the core needs. */
+/**
+ * What every part of the core needs.
+ *
+ * @param isFirst whether this core does and logs what a gateway needs only once
+ */
 public record Context(
         Venue venue,
         Site site,
         Loop loop,
-        WorkerPort uplink,
+        boolean isFirst,
         GatewaySettings settings,
         AwakeClock clock,
-        Meters meters,
 
         CoreLimits limits) {
     /** On the {@linkplain AwakeClock#busyNs busy clock}, so that what piles up in a long pause is read before anything is called late. */

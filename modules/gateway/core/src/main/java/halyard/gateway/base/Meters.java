@@ -6,7 +6,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 
-/** What one core, and its parts' cores, have answered since the process began. Only the core's thread writes; any may read. */
+/** What one protocol has answered on one thread, and on its parts' threads, since the process began. Only that thread writes; any may read. */
 public final class Meters {
     /** The upper bounds of the latency buckets. One more bucket holds what is past the last. */
     public static final List<Long> LATENCY_BOUNDS_MICROS = List.of(
@@ -48,7 +48,7 @@ public final class Meters {
 
     private final List<Meters> parts = new CopyOnWriteArrayList<>();
 
-    /** For another core, whose counts are added to these. */
+    /** For another thread, whose counts are added to these. */
     public Meters newPart() {
         var part = new Meters();
         parts.add(part);
@@ -110,7 +110,7 @@ public final class Meters {
         add(UNKNOWNS, 1);
     }
 
-    void addSessions(int change) {
+    public void addSessions(int change) {
         add(SESSIONS, change);
     }
 

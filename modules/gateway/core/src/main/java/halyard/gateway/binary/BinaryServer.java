@@ -16,7 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the binary protocol of docs/protocol.md, on one thread of a pool. */
+/** Serves the binary protocol of docs/protocol.md, on one thread. Its turn comes after the core's. */
 public final class BinaryServer implements Duty {
     static final int MAX_FRAME_LENGTH = 64 << 10;
 
@@ -74,22 +74,20 @@ public final class BinaryServer implements Duty {
         }
     }
 
-    /** See {@link GatewayCore#update}. */
+    /** The venue file has changed. */
     public void update(Venue venue) {
-        core.update(venue);
         fileFingerprint = venue.fingerprint();
     }
 
     @Override
     public long work(long nowNs) {
-        long dueNs = core.work(nowNs);
         serveStrangers();
         if (nowNs >= nextReachNs) {
             nextReachNs = nowNs + REACH_PERIOD_NS;
             core.tellVenueFile(fileFingerprint);
             thread.meters().setShardsInReach(shardsInReach(), nowNs);
         }
-        return newListings.work() ? nowNs : dueNs;
+        return newListings.work() ? nowNs : Long.MAX_VALUE;
     }
 
     void forgetStranger(Connection connection) {

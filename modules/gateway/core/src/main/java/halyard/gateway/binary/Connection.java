@@ -4,6 +4,7 @@ import halyard.clientprotocol.sbe.CloseCode;
 import halyard.events.EventReader;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.Meters;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.orders.IdTexts;
@@ -192,6 +193,11 @@ final class Connection extends EncodingClient implements LinkHandler {
         if (session != null) {
             session.close();
         }
+    }
+
+    @Override
+    public Meters meters() {
+        return server.thread.meters();
     }
 
     @Override

@@ -151,7 +151,7 @@ public final class DirectoryCopies {
         }
         isInTouch = hearsAny;
 
-        if (context.uplink().isFirst) {
+        if (context.isFirst()) {
             informedNs = isInTouch ? context.clock().nowNs() : informedNs;
             logins.setStale(context.clock().since(informedNs) > TRUST_NS);
         }

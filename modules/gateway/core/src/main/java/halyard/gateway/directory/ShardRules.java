@@ -93,7 +93,7 @@ public final class ShardRules {
             throw new MalformedDataException("a listing is of another shard");
         }
         try {
-            return context.uplink().definitions.instrumentOf(listing);
+            return replicas.definitions().instrumentOf(listing);
         } catch (IllegalArgumentException e) {
             throw new MalformedDataException("a listing has a bad tick or lot: " + e.getMessage());
         }

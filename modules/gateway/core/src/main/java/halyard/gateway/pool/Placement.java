@@ -13,11 +13,11 @@ import java.util.function.LongSupplier;
  * Gives each key one worker. The first keys fill the workers in turn, since each busy thread costs wake-ups and packets
  * however little it carries. Later ones, and all that come to a busy pool, get the least busy. Safe from any thread.
  */
-final class Placement<W> {
+public final class Placement<W> {
     /** By then nothing that a closed connection left waiting can still be sent, but cancels. */
     static final long LINGER_NS = 10_000_000_000L;
 
-    static final long SAMPLE_NS = 1_000_000_000;
+    private static final long SAMPLE_NS = 1_000_000_000;
 
     /** Keys that come while a sample has so many may be a lost site's, and bring a storm. They need every worker. */
     static final long BUSY_ANSWERS = 5_000;
@@ -52,20 +52,22 @@ final class Placement<W> {
 
     private final List<Load> loads = new ArrayList<>();
     private final Map<Long, Place> places = new HashMap<>();
+    private final Map<Long, Place> keptForGood = new HashMap<>();
     /** Since when each key has had no holder. */
     private final Map<Long, Long> unheld = new HashMap<>();
 
     private final int keysTogether;
     private long answersOfAKey = 1;
     private boolean isBusy;
+    private long nextSampleNs;
 
-    /** With {@code keysTogether} above 0, the first worker is taken to run the uplink too, and gets no more than those. */
-    Placement(int keysTogether) {
+    /** A worker gets so many keys before the next gets any. */
+    public Placement(int keysTogether) {
         this.keysTogether = keysTogether;
     }
 
     /** {@code answers} counts the actions that the worker has ever answered. */
-    synchronized void add(W worker, LongSupplier answers) {
+    public synchronized void add(W worker, LongSupplier answers) {
         loads.add(new Load(worker, answers));
     }
 
@@ -84,13 +86,28 @@ final class Placement<W> {
         return place.load.worker;
     }
 
+    /** For a key that stands for many dear connections. It keeps its worker for good, and avoids those that fill first. */
+    synchronized W claimForGood(long key, W asker) {
+        if (loads.isEmpty()) {
+            return asker;
+        }
+        return keptForGood.computeIfAbsent(key, absent -> new Place(lastOfTheLeastBusy())).load.worker;
+    }
+
     synchronized void release(long key, long nowNs) {
         if (!loads.isEmpty() && --Objects.requireNonNull(places.get(key)).holders == 0) {
             unheld.put(key, nowNs);
         }
     }
 
-    /** Call it every {@link #SAMPLE_NS}. */
+    /** Call it now and then. */
+    public synchronized void sampleIfDue(long nowNs) {
+        if (nowNs >= nextSampleNs) {
+            nextSampleNs = nowNs + SAMPLE_NS;
+            sample(nowNs);
+        }
+    }
+
     synchronized void sample(long nowNs) {
         unheld.entrySet().removeIf(since -> {
             boolean expired = nowNs - since.getValue() > LINGER_NS;
@@ -107,7 +124,7 @@ final class Placement<W> {
             total += load.recentAnswers;
         }
         isBusy = total >= BUSY_ANSWERS;
-        answersOfAKey = Math.max(1, total / Math.max(1, places.size()));
+        answersOfAKey = Math.max(1, total / Math.max(1, places.size() + keptForGood.size()));
     }
 
     private Load choose() {
@@ -116,7 +133,12 @@ final class Placement<W> {
                 return load;
             }
         }
-        int first = keysTogether > 0 && loads.size() > 1 ? 1 : 0;
-        return Collections.min(loads.subList(first, loads.size()), Comparator.comparingLong(Load::weight));
+        return Collections.min(loads, Comparator.comparingLong(Load::weight));
+    }
+
+    private Load lastOfTheLeastBusy() {
+        return loads.stream()
+                .reduce((best, next) -> next.weight() <= best.weight() ? next : best)
+                .orElseThrow();
     }
 }

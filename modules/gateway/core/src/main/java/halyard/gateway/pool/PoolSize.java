@@ -3,20 +3,24 @@ package halyard.gateway.pool;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.ClientNode;
+import halyard.venue.GatewayNode;
 import halyard.venue.Venue;
 import java.util.List;
 import java.util.function.BiPredicate;
 
-/** How many workers each of a gateway's pools has. */
+/** How many threads of a gateway or feed node serve its clients. */
 public final class PoolSize {
-    /** More would outrun what the gateway's credit lets through. */
-    private static final int MOST = 16;
+    /** Each costs the replicas packets, so beyond these it is better to add a gateway. */
+    private static final int MOST_ORDER_CORES = 3;
+
+    private static final int MOST_FEED_WORKERS = 16;
 
     private PoolSize() {}
 
     /** One core is left to the gateway's other threads. */
     public static int of(Venue venue, ClientNode gateway, int coresOfHost) {
-        return Math.max(1, Math.min(MOST, coresOfHost / nodesBeside(venue, gateway) - 1));
+        int most = gateway instanceof GatewayNode ? MOST_ORDER_CORES : MOST_FEED_WORKERS;
+        return Math.max(1, Math.min(most, coresOfHost / nodesBeside(venue, gateway) - 1));
     }
 
     /** The engines and gateways on its host that still run when it is busiest: when a near site other than its own is lost. */

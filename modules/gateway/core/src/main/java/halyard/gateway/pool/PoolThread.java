@@ -7,32 +7,39 @@ import halyard.runtime.Detached;
 import halyard.runtime.Duty;
 import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Loop;
-import java.util.Objects;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The listener or a worker of a {@link WorkerPool}. Other threads may only ask for its loop. */
-public final class PoolThread<S extends Duty> {
+/** One protocol's server on one thread: its listener, or a worker. Other threads may only ask for its loop. */
+public final class PoolThread<S extends Duty> implements Duty {
     public static final String TOO_OFTEN = "the session or its firm logs on too often; wait a moment";
 
-    private final WorkerPool<S> pool;
     private final Loop loop;
     private final Meters meters;
+    private final Placement<Loop> placement;
+    /** All of the protocol's threads. The listener is the first. */
+    private final List<PoolThread<S>> threads;
+
+    private final Function<PoolThread<S>, S> servers;
     private final Int2ObjectHashMap<PoolThread<S>> workersByFirm = new Int2ObjectHashMap<>();
     private final LogonPace pace = new LogonPace();
     private @Nullable S server;
 
-    PoolThread(WorkerPool<S> pool, Loop loop, Meters meters) {
-        this.pool = pool;
+    PoolThread(
+            Loop loop,
+            Meters meters,
+            Placement<Loop> placement,
+            List<PoolThread<S>> threads,
+            Function<PoolThread<S>, S> servers) {
         this.loop = loop;
         this.meters = meters;
-    }
-
-    /** A listener that has no workers. */
-    public static <S extends Duty> PoolThread<S> alone(Loop loop, Meters meters) {
-        return new PoolThread<>(new WorkerPool<>(meters), loop, meters);
+        this.placement = placement;
+        this.threads = threads;
+        this.servers = servers;
     }
 
     public Loop loop() {
@@ -43,28 +50,29 @@ public final class PoolThread<S extends Duty> {
         return meters;
     }
 
+    /** It is made on its own thread, by the first turn or connection. */
     public S server() {
-        return Objects.requireNonNull(server);
+        if (server == null) {
+            server = servers.apply(this);
+        }
+        return server;
     }
 
     /** The thread for all connections with this key. If it is this one, it stays so until {@link #release}, and a while after. */
     public PoolThread<S> claim(long key) {
-        return pool.placement.claim(key, this, loop.nanoTime());
+        return threadOf(placement.claim(key, loop, loop.nanoTime()));
     }
 
     public void release(long key) {
-        pool.placement.release(key, loop.nanoTime());
+        placement.release(key, loop.nanoTime());
     }
 
-    /**
-     * For a pool that keeps each firm on one thread for good. A text client may name a failed request of any of its firm's
-     * connections, and the notes of those belong to one core.
-     */
+    /** A text client may name a request of any of its firm's connections, so each firm stays on one thread for good. */
     public PoolThread<S> workerOfFirm(Login login) {
         int firm = login.firm().id();
         PoolThread<S> worker = workersByFirm.get(firm);
         if (worker == null) {
-            worker = claim(firm);
+            worker = threadOf(placement.claimForGood(firm, loop));
             workersByFirm.put(firm, worker);
         }
         return worker;
@@ -89,12 +97,21 @@ public final class PoolThread<S extends Duty> {
 
     /** Runs a step on the listener's thread, in a later turn. */
     public void atListener(Consumer<S> step) {
-        PoolThread<S> listener = pool.listener();
+        PoolThread<S> listener = threads.get(0);
         ForwardingLoop.unwrap(listener.loop, ChannelLoop.class).execute(() -> step.accept(listener.server()));
     }
 
-    Duty run(S own) {
-        server = own;
-        return nowNs -> Math.min(own.work(nowNs), pace.work(nowNs));
+    @Override
+    public long work(long nowNs) {
+        return Math.min(server().work(nowNs), pace.work(nowNs));
+    }
+
+    private PoolThread<S> threadOf(Loop placed) {
+        for (PoolThread<S> thread : threads) {
+            if (thread.loop.equals(placed)) {
+                return thread;
+            }
+        }
+        throw new IllegalStateException("a worker lacks this protocol");
     }
 }

@@ -1,2 +1,2 @@
-/** Spreads a protocol's connections over threads, each with a core of its own. See journal/worker-pools.md. */
+/** Spreads connections over a gateway's threads. See journal/gateway-cores.md. */
 package halyard.gateway.pool;

@@ -4,11 +4,11 @@ import halyard.events.EventReader;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.ByShard;
 import halyard.gateway.base.Caller;
+import halyard.gateway.base.Chores;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.CoreLimits;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.GatewaySettings;
-import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.DirectoryCopies;
 import halyard.gateway.directory.Instruments;
@@ -22,6 +22,7 @@ import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.HeldStarts;
 import halyard.gateway.reports.Rewind;
 import halyard.gateway.reports.ShardReports;
+import halyard.gateway.uplink.CoreLinks;
 import halyard.gateway.uplink.Uplink;
 import halyard.orders.Definitions;
 import halyard.orders.DirectoryMark;
@@ -34,11 +35,13 @@ import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
@@ -58,6 +61,9 @@ public final class GatewayCore implements Duty {
     private final CoreParts parts;
     private final Shard.Listener news = new ShardNews();
     private final DirectoryCopies directory;
+    private final CoreLinks links;
+    private final Chores chores;
+    private final Duty turn;
 
     private final Logins logins;
     private final Instruments instruments;
@@ -74,22 +80,18 @@ public final class GatewayCore implements Duty {
 
     /** A core by itself, with links of its own. */
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
-        this(
-                venue,
-                Uplink.ofOneCore(venue, site, settings),
-                new Logins(),
-                new SharedLimits(settings),
-                loop,
-                new Meters());
+        this(venue, Uplink.ofOneCore(venue, site, settings), new Logins(), new SharedLimits(settings), loop);
     }
 
     /** The cores of one node share its uplink, logins and limits. */
-    public GatewayCore(Venue venue, Uplink uplink, Logins logins, SharedLimits limits, Loop loop, Meters meters) {
+    public GatewayCore(Venue venue, Uplink uplink, Logins logins, SharedLimits limits, Loop loop) {
         GatewaySettings settings = uplink.settings;
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
         instruments = new Instruments(this::announce);
-        context = new Context(
-                venue, uplink.site, loop, uplink.attach(loop), settings, clock, meters, new CoreLimits(limits));
+        context = new Context(venue, uplink.site, loop, uplink.addCore(), settings, clock, new CoreLimits(limits));
+        links = new CoreLinks(context, uplink, this::restart);
+        turn = links.around(this::takeTurnOrRestart);
+        chores = newChores(venue.shardCount());
         ticks = new SessionTicks(clock);
         feeds = new FeedRounds(loop);
         orders = new CoreOrders(context);
@@ -97,7 +99,7 @@ public final class GatewayCore implements Duty {
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         presence = new Presence(context.loop(), clock, shards);
-        Arrays.setAll(shards, index -> new Shard(context, index, 0, logins, instruments, orders, news));
+        Arrays.setAll(shards, index -> new Shard(context, links, index, 0, logins, instruments, orders, news));
         barriers = new Barriers(context, shards);
         keyLease = new KeyLeaseRenewals(logins.lease);
         directory = new DirectoryCopies(context, logins, instruments, byShard(shard -> shard.rules));
@@ -123,7 +125,7 @@ public final class GatewayCore implements Duty {
 
     private void startCarryingTrips() {
         if (!logins.isOfFeedNode() && shards.length > 1) {
-            trips = new TripCarrier(context.clock(), shards, context.uplink().isFirst);
+            trips = new TripCarrier(context.clock(), shards, context.isFirst());
         }
     }
 
@@ -242,6 +244,7 @@ public final class GatewayCore implements Duty {
         }
         context.limits().onSessionOpened(session.firmId());
         openSessions.add(session);
+        chores.hurry();
         return session;
     }
 
@@ -277,17 +280,22 @@ public final class GatewayCore implements Duty {
 
     @Override
     public long work(long nowNs) {
-        long dueNs = takeTurnOrRestart(nowNs);
-        return Math.min(dueNs, context.uplink().send(nowNs));
+        return turn.work(nowNs);
+    }
+
+    /** For whoever may submit after {@link #work}, in the same turn. */
+    public void send() {
+        links.send();
+    }
+
+    /** Of all protocols. */
+    public int sessionCount() {
+        return openSessions.size();
     }
 
     private long takeTurnOrRestart(long nowNs) {
         try {
-            // The orders just read need not wait while this turn's events become acks.
-            for (Shard shard : shards) {
-                shard.replicas.sendAttempts();
-            }
-            context.uplink().receive(nowNs);
+            links.send(); // The orders just read need not wait for any chore.
             long dueNs = takeTurn(nowNs);
             if (damage != null) {
                 throw damage;
@@ -295,6 +303,7 @@ public final class GatewayCore implements Duty {
             while (!failed.isEmpty()) {
                 failed.remove().end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
             }
+            links.send();
             return dueNs;
         } catch (RuntimeException failure) {
             restart(failure);
@@ -306,8 +315,25 @@ public final class GatewayCore implements Duty {
         context.clock().onTurn(nowNs);
         reviewSessions();
         presence.work();
-        // Most of a gateway's workers have no session, and a wake-up costs more than all that they then do.
-        long waitNs = (openSessions.isEmpty() ? 2 : 1) * context.clock().tickNs();
+        if (links.takeNews()) {
+            chores.hurry();
+        }
+        long dueNs = chores.work(nowNs);
+        long waitNs = Math.min(orders.work(), feeds.work(nowNs));
+        return ticks.work() ? nowNs : nowNs + Math.min(waitNs, dueNs - nowNs);
+    }
+
+    private Chores newChores(int shardCount) {
+        List<LongSupplier> all = new ArrayList<>(List.of(this::tendSessions));
+        for (int i = 0; i < shardCount; i++) {
+            int shard = i;
+            all.add(() -> tendShard(shard));
+        }
+        all.add(this::tendAllShards);
+        return new Chores(all);
+    }
+
+    private long tendSessions() {
         if (trips != null) {
             trips.work();
         }
@@ -318,22 +344,25 @@ public final class GatewayCore implements Duty {
                 claims.add(claim);
             }
         }
-        for (int i = 0; i < shards.length; i++) {
-            if (shards[i].latestEra() > shards[i].era()) {
-                startAfresh(shards[i], "an operator resumed");
-            } else if (shards[i].replicas.mayHaveBeenMisled()) {
-                startAfresh(shards[i], "a replica raised an alarm for");
-            }
-            waitNs = Math.min(waitNs, shards[i].work());
-        }
-        waitNs = Math.min(waitNs, Math.min(barriers.work(), orders.work()));
-        waitNs = Math.min(waitNs, feeds.work(nowNs));
-        directory.work();
-        if (context.uplink().isFirst) {
-            keyLease.work(shards[0].rules, shards[0].queries, nowNs);
-        }
+        // For a core without sessions, a wake-up costs more than all that it then does.
+        return (openSessions.isEmpty() ? 2 : 1) * context.clock().tickNs();
+    }
 
-        return nowNs + (ticks.work() ? 0 : waitNs);
+    private long tendShard(int index) {
+        if (shards[index].latestEra() > shards[index].era()) {
+            startAfresh(shards[index], "an operator resumed");
+        } else if (shards[index].replicas.mayHaveBeenMisled()) {
+            startAfresh(shards[index], "a replica raised an alarm for");
+        }
+        return shards[index].work();
+    }
+
+    private long tendAllShards() {
+        directory.work();
+        if (context.isFirst()) {
+            keyLease.work(shards[0].rules, shards[0].queries, context.clock().turnNs());
+        }
+        return barriers.work();
     }
 
     public boolean isListed(int instrument) {
@@ -426,7 +455,7 @@ public final class GatewayCore implements Duty {
     private void announce(List<Instrument> listed) {
         Instrument first = listed.get(0);
         String others = listed.size() == 1 ? "" : ", and " + (listed.size() - 1) + " more";
-        if (context.uplink().isFirst) {
+        if (context.isFirst()) {
             context.loop().log("lists " + first.symbol() + " as instrument " + first.id() + others);
         }
         for (Session session : List.copyOf(openSessions)) {
@@ -449,8 +478,9 @@ public final class GatewayCore implements Duty {
         outdated.replicas.close();
         instruments.forget(outdated.rules.definitions);
         shards[outdated.index] =
-                new Shard(context, outdated.index, outdated.latestEra(), logins, instruments, orders, news);
+                new Shard(context, links, outdated.index, outdated.latestEra(), logins, instruments, orders, news);
         startCarryingTrips();
+        chores.hurry();
     }
 
     private final class ShardNews implements Shard.Listener {
@@ -473,6 +503,7 @@ public final class GatewayCore implements Duty {
         public void onControl(Shard shard, EventReader event) {
             if (trips != null && event.control != null) {
                 trips.onControl(shard, event.control);
+                chores.hurry();
             }
         }
 

@@ -5,6 +5,7 @@ import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.Meters;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Permissions;
 import halyard.gateway.directory.SessionAccess;
@@ -74,11 +75,7 @@ public final class Session extends Sender implements OwnRequests {
             List<Cursor> cursors,
             GuardedClient client,
             Consumer<Session> whenClosed) {
-        super(
-                core.context(),
-                key,
-                Objects.requireNonNullElse(client.meters(), core.context().meters()),
-                client);
+        super(core.context(), key, Objects.requireNonNullElseGet(client.meters(), Meters::new), client);
         this.client = client;
         firm = login.firm();
         this.core = core;

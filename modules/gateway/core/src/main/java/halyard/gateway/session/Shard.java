@@ -18,6 +18,7 @@ import halyard.gateway.reports.Rewind;
 import halyard.gateway.reports.Scan;
 import halyard.gateway.reports.ShardReports;
 import halyard.gateway.reports.Streams;
+import halyard.gateway.uplink.CoreLinks;
 import halyard.gateway.uplink.EventFilter;
 import halyard.gateway.uplink.RepeatedGroup;
 import halyard.gateway.uplink.ReplicaLink;
@@ -84,6 +85,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     /** Replicas in an era before {@code era} are not believed. */
     Shard(
             Context context,
+            CoreLinks links,
             int index,
             int era,
             Logins logins,
@@ -97,7 +99,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         this.era = era;
         latestEra = era;
         eventFilter = new EventFilter();
-        replicas = new Replicas(context, index, eventFilter, this);
+        replicas = new Replicas(links, index, eventFilter, this);
         queries = new Queries(context, replicas);
 
         records = new SessionRecords(context.loop(), queries);
@@ -156,15 +158,13 @@ public final class Shard implements ReplicaListener, Scan.Observer {
 
     /** Returns how long it can wait for its next turn. */
     long work() {
-        replicas.work();
-        long backlogNs = orders.work();
+        long backlogNs = Math.min(replicas.work(), orders.work());
         queries.work();
 
         long waitNs = Math.min(backlogNs, reports.work());
         records.work();
         waitNs = Math.min(waitNs, ranks.work());
         lease.work(replicas.primary());
-        replicas.flushAttempts();
         return Math.min(waitNs, queries.waitNs());
     }
 
@@ -231,6 +231,11 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         if (streams.onFiltered(version)) {
             replicas.releaseAttempts(version);
         }
+    }
+
+    @Override
+    public void onCredit() {
+        orders.serveBacklog();
     }
 
     @Override

@@ -8,7 +8,7 @@ import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 
 /**
- * The topics that a worker, or the whole gateway, wants of one shard, and which of them the live stream covers. Each change has a version,
+ * The topics that a core wants of one shard, and which of them the live stream covers. Each change has a version,
  * which the replica echoes at the point of the stream from which it holds.
  */
 public final class EventFilter {

@@ -4,7 +4,6 @@ import halyard.runtime.Link;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a new session's attempts off a link until the live stream covers that session, since one that was sequenced
@@ -12,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FilterBarrier {
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
-    private record Waiting(
-            long version, byte[] frame, @Nullable CreditAccount paidBy) {}
+    private record Waiting(long version, byte[] frame) {}
 
     private final List<Waiting> waiting = new ArrayList<>();
     private int bytes;
@@ -22,16 +20,16 @@ final class FilterBarrier {
         return bytes;
     }
 
-    void hold(long version, DirectBuffer frame, int length, @Nullable CreditAccount paidBy) {
+    void hold(long version, DirectBuffer frame, int length) {
         var copy = new byte[length];
         frame.getBytes(0, copy);
-        waiting.add(new Waiting(version, copy, paidBy));
+        waiting.add(new Waiting(version, copy));
         bytes += length;
     }
 
     /** Returns false, having done nothing, if no frame waits. */
     boolean holdBehindAll(DirectBuffer frame, int length) {
-        waiting.stream().mapToLong(Waiting::version).max().ifPresent(last -> hold(last, frame, length, null));
+        waiting.stream().mapToLong(Waiting::version).max().ifPresent(last -> hold(last, frame, length));
         return !waiting.isEmpty();
     }
 
@@ -47,11 +45,6 @@ final class FilterBarrier {
     }
 
     void clear() {
-        for (Waiting each : waiting) {
-            if (each.paidBy != null) {
-                each.paidBy.refund();
-            }
-        }
         waiting.clear();
         bytes = 0;
     }

@@ -1,8 +1,8 @@
 package halyard.gateway.uplink;
 
 /**
- * Names the definitions that a worker has of one shard, so that the next replica that it follows need not send them. Every
- * worker changes replica at once, and just when the replicas are busiest.
+ * Names the definitions that a core has of one shard, so that the next replica that it follows need not send them. Every
+ * core changes replica at once, and just when the replicas are busiest.
  */
 final class KnownDefinitions {
     private long hash;

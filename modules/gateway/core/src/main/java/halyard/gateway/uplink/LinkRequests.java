@@ -2,14 +2,12 @@ package halyard.gateway.uplink;
 
 import halyard.orders.Action;
 import halyard.runtime.Link;
-import halyard.shardprotocol.sbe.CloseChannelEncoder;
 import halyard.shardprotocol.sbe.FilterEncoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
 import halyard.shardprotocol.sbe.GatewayLinkEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.PingEncoder;
-import halyard.shardprotocol.sbe.StopEventsEncoder;
 import halyard.shardprotocol.sbe.UnfollowEncoder;
 import halyard.venue.Venue;
 import org.agrona.DirectBuffer;
@@ -18,8 +16,8 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the requests that run a link or a channel, and its events. Without a link, they are dropped. */
-sealed class LinkRequests permits ReplicaRequests {
+/** Encodes the requests that run a link and its events. Without a link, they are dropped. */
+class LinkRequests {
     static final int ROOM = 64 + Action.MAX_ENCODED_LENGTH;
     private static final int MAX_TOPICS_IN_A_MESSAGE = 16_384;
 
@@ -95,18 +93,6 @@ sealed class LinkRequests permits ReplicaRequests {
 
     void unfollow() {
         commit(new UnfollowEncoder().wrapAndApplyHeader(claim(ROOM), 0, header).limit());
-    }
-
-    void stopEvents() {
-        commit(new StopEventsEncoder()
-                .wrapAndApplyHeader(claim(ROOM), 0, header)
-                .limit());
-    }
-
-    void closeChannel() {
-        commit(new CloseChannelEncoder()
-                .wrapAndApplyHeader(claim(ROOM), 0, header)
-                .limit());
     }
 
     void pass(DirectBuffer frame, int length) {

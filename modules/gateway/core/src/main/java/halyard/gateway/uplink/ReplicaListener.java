@@ -31,6 +31,9 @@ public interface ReplicaListener {
     /** Events obey this version of the {@link EventFilter} from here on. */
     void onFiltered(long version);
 
+    /** A replica has released some attempts, so more may be sent. */
+    void onCredit();
+
     void onReject(ReplicaLink from, long attempt, RejectCause cause);
 
     void onRepeat(long attempt, RepeatedGroup group);

@@ -4,10 +4,10 @@ import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.DirectoryMark;
 import halyard.orders.EncodedLists;
-import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.MarketControl.PullQuotes;
 import halyard.orders.MassCancel;
+import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.Naming;
@@ -41,7 +41,7 @@ import java.util.List;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes what a worker sends to a replica, and keeps its credit. */
+/** Encodes what a core sends to a replica, and keeps its credit. */
 public final class ReplicaRequests extends LinkRequests {
     private static final int LENGTH_PREFIX = Integer.BYTES;
 
@@ -49,37 +49,50 @@ public final class ReplicaRequests extends LinkRequests {
     private final ByteWriter out = new ByteWriter();
     private final FilterBarrier filterBarrier = new FilterBarrier();
     private final EventFilter eventFilter;
+    private final CoreLinks core;
     private final Loop loop;
-    private CreditAccount orderCredit;
-    private CreditAccount urgentCredit;
+    private final int shard;
+    private final int window;
+    private final Credit orderCredit = new Credit();
+    private final Credit urgentCredit = new Credit();
+    private final Runnable endTurn = this::endTurn;
+    private boolean awaitsEndOfTurn;
     private long sentSinceTake;
 
     private DirectoryMark heeded = DirectoryMark.START;
     private boolean hasToldHeeded;
 
-    /** The highest {@link FeatureLevel} that its release knows, by its last status. */
-    ReplicaRequests(Loop loop, EventFilter eventFilter) {
-        this.loop = loop;
+    ReplicaRequests(CoreLinks core, int shard, Site site, EventFilter eventFilter) {
+        this.core = core;
+        this.shard = shard;
         this.eventFilter = eventFilter;
-        orderCredit = new CreditAccount(new CreditPool(0), loop::wake);
-        urgentCredit = orderCredit;
+        loop = core.context.loop();
+        window = core.uplink.creditWith(site);
     }
 
-    void open(Link channel, CreditPool orders, CreditPool urgent) {
-        use(channel);
-        orderCredit = new CreditAccount(orders, loop::wake);
-        urgentCredit = new CreditAccount(urgent, loop::wake);
-
+    void open(Link opened) {
+        use(opened);
         hasToldHeeded = false;
     }
 
-    /** The link goes on for other workers, so each attempt that has had credit either leaves or gives it back. */
+    /** What has not left by now never will. */
     void close() {
+        use(null);
         flushAttempts();
         filterBarrier.clear();
-        orderCredit.close();
-        urgentCredit.close();
-        use(null);
+        orderCredit.reset();
+        urgentCredit.reset();
+    }
+
+    /** For the link to the primary. See {@link CreditShares}. */
+    void renewCredit() {
+        orderCredit.allow(core.credit.renew(shard, false, orderCredit.used(), window));
+        urgentCredit.allow(core.credit.renew(shard, true, urgentCredit.used(), window));
+    }
+
+    void onReleased(long orders, long urgent) {
+        orderCredit.onReleased(orders);
+        urgentCredit.onReleased(urgent);
     }
 
     /** What is sent from now on has been let in by that much of the shard's directory. */
@@ -108,7 +121,7 @@ public final class ReplicaRequests extends LinkRequests {
 
     /** How many of the wanted attempts of a kind may be sent now. */
     public int credit(boolean urgent, int wanted) {
-        return accountOf(urgent).obtain(wanted);
+        return Math.min(wanted, creditOf(urgent).left());
     }
 
     /** The attempts sent on credit since the last call. */
@@ -122,7 +135,7 @@ public final class ReplicaRequests extends LinkRequests {
         return link == null ? 0 : link.backlog() + filterBarrier.bytes();
     }
 
-    /** It leaves with the rest of this turn's, at {@link #endTurn} or once they fill a message. */
+    /** It leaves with the rest of this turn's, at {@link CoreLinks#send} or once they fill a message. */
     public void submit(Submission attempt, long nowNs) {
         if (link == null) {
             return;
@@ -132,33 +145,26 @@ public final class ReplicaRequests extends LinkRequests {
         if (awaited != 0 || !batch.suits(attempt)) {
             flushAttempts();
         }
-        if (batch.isEmpty()) {
-            loop.wake(); // This turn's flush may be over.
+        if (!awaitsEndOfTurn) {
+            awaitsEndOfTurn = true;
+            core.sendLater(endTurn);
         }
         batch.add(attempt, nowNs);
-        CreditAccount paidBy = attempt.epoch == Submission.LOOKUP ? null : accountOf(attempt.action.kind.isUrgent());
-        if (paidBy != null) {
-            paidBy.spend();
+        if (attempt.epoch != Submission.LOOKUP) {
+            creditOf(attempt.action.kind.isUrgent()).spend();
             sentSinceTake++;
         }
         if (awaited != 0) {
-            filterBarrier.hold(awaited, batch.frame(), batch.finish(), paidBy);
+            filterBarrier.hold(awaited, batch.frame(), batch.finish());
         } else if (batch.isFull()) {
-            sendAttempts();
-        }
-    }
-
-    void sendAttempts() {
-        if (link != null && !batch.isEmpty()) {
             flushAttempts();
             link.flush();
         }
     }
 
-    void endTurn() {
+    private void endTurn() {
+        awaitsEndOfTurn = false;
         flushAttempts();
-        orderCredit.settle();
-        urgentCredit.settle();
     }
 
     private void flushAttempts() {
@@ -374,7 +380,7 @@ public final class ReplicaRequests extends LinkRequests {
                 .limit());
     }
 
-    private CreditAccount accountOf(boolean urgent) {
+    private Credit creditOf(boolean urgent) {
         return urgent ? urgentCredit : orderCredit;
     }
 
@@ -384,7 +390,7 @@ public final class ReplicaRequests extends LinkRequests {
         if (awaited == 0) {
             commit(length);
         } else if (link != null) {
-            filterBarrier.hold(awaited, frame, length, null);
+            filterBarrier.hold(awaited, frame, length);
         }
     }
 

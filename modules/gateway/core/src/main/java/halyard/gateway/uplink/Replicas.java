@@ -19,6 +19,7 @@ public final class Replicas {
 
     private static final long TAKEOVER_NS = 1_000_000_000;
 
+    private final CoreLinks core;
     private final Geography geography;
     private final AwakeClock clock;
     private final EventFilter eventFilter;
@@ -44,18 +45,21 @@ public final class Replicas {
     /** Where the primary was when it last came into reach. */
     private long rejoinedAt;
 
-    public Replicas(Context context, int shard, EventFilter eventFilter, ReplicaListener listener) {
+    public Replicas(CoreLinks core, int shard, EventFilter eventFilter, ReplicaListener listener) {
+        Context context = core.context;
+        this.core = core;
+        this.shard = shard;
         this.clock = context.clock();
         this.eventFilter = eventFilter;
         this.listener = listener;
-        this.shard = shard;
-        logsChoices = context.uplink().isFirst;
+        logsChoices = context.isFirst();
         geography = context.venue().geography();
         List<Site> byDistance =
                 List.of(context.site(), geography.nearestTo(context.site()), geography.furthestFrom(context.site()));
-        Arrays.setAll(
-                links,
-                i -> new ReplicaLink(context, shard, byDistance.get(i), eventFilter, knownDefinitions, listener));
+        Arrays.setAll(links, i -> new ReplicaLink(core, shard, byDistance.get(i), eventFilter, listener::era));
+        for (ReplicaLink link : links) {
+            link.socket.deliverTo(new ReplicaReader(core, link, knownDefinitions, listener));
+        }
         Arrays.setAll(paces, i -> new Pace(clock, 2));
         // Longer, so that a replica that lags is left before the stream is blamed.
         streamPace = new Pace(clock, 3);
@@ -70,6 +74,10 @@ public final class Replicas {
     /** See {@link ReplicaListener#streamPosition}. */
     public long streamPosition() {
         return listener.streamPosition();
+    }
+
+    public SharedDefinitions definitions() {
+        return core.uplink.definitions;
     }
 
     /** Where attempts go. */
@@ -117,34 +125,27 @@ public final class Replicas {
         return primary != null && source != null && Math.min(source.position, listener.streamPosition()) >= rejoinedAt;
     }
 
-    public void work() {
+    /** Returns how long it can wait. */
+    public long work() {
+        long waitNs = Long.MAX_VALUE;
         for (ReplicaLink link : links) {
-            link.work();
+            waitNs = Math.min(waitNs, link.socket.work());
         }
         choose();
-        latestPrimaryNs = primary == null ? latestPrimaryNs : clock.nowNs();
+        if (primary != null) {
+            latestPrimaryNs = clock.nowNs();
+            primary.requests.renewCredit();
+        }
         if (source != null) {
             eventFilter.sendChanges(source.requests);
         }
-    }
-
-    /** Sends the attempts that are ready, without ending the turn. */
-    public void sendAttempts() {
-        if (primary != null) {
-            primary.requests.sendAttempts();
-        }
+        return waitNs;
     }
 
     /** See {@link ReplicaRequests#heed}. */
     public void heed(DirectoryMark mark) {
         for (ReplicaLink link : links) {
             link.requests.heed(mark);
-        }
-    }
-
-    public void flushAttempts() {
-        for (ReplicaLink link : links) {
-            link.requests.endTurn();
         }
     }
 
@@ -187,6 +188,7 @@ public final class Replicas {
         for (ReplicaLink link : links) {
             link.close();
         }
+        core.credit.giveBack(shard);
     }
 
     /** For 'halyard status', which asks the replicas. Each link is told once. */
@@ -284,6 +286,11 @@ public final class Replicas {
         if (!Objects.equals(best, primary)) {
             log(best == null ? "no primary in reach" : "sending to " + best.site + " in epoch " + best.epoch);
             rejoinedAt = best == null ? rejoinedAt : best.position;
+            if (best != null) {
+                best.requests.renewCredit();
+            } else {
+                core.credit.giveBack(shard);
+            }
         }
         primary = best;
     }

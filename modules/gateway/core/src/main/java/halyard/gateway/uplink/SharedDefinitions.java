@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.DirectBuffer;
 
-/** Every replica tells every worker the whole directory. This decodes it once, and keeps one copy of each entry. Safe from any thread. */
+/** Every replica tells every core the whole directory. This decodes it once, and keeps one copy of each entry. Safe from any thread. */
 public final class SharedDefinitions {
-    /** The workers hear a message at about the same time. */
+    /** The cores hear a message at about the same time. */
     private static final int RECENT_MESSAGES = 8;
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.

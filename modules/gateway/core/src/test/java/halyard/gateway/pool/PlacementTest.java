@@ -26,15 +26,15 @@ class PlacementTest {
     }
 
     @Test
-    void fewKeysFillTheWorkersInTurnAndACrowdSparesTheOneWithTheUplink() {
+    void fewKeysFillTheWorkersInTurnAndACrowdIsSpread() {
         placement = new Placement<>(2);
         addWorkers();
 
-        assertThat(place(1, 10)).containsExactly("a", "a", "b", "b", "c", "c", "b", "c", "b", "c");
+        assertThat(place(1, 10)).containsExactly("a", "a", "b", "b", "c", "c", "a", "b", "c", "a");
     }
 
     @Test
-    void keysThatComeToABusyPoolAreSpreadOverTheOtherWorkers() {
+    void keysThatComeToABusyPoolAreSpreadOverTheLeastBusyWorkers() {
         placement = new Placement<>(2);
         addWorkers();
         place(1, 1);
@@ -42,6 +42,18 @@ class PlacementTest {
         placement.sample(0);
 
         assertThat(place(2, 5)).containsExactly("b", "c", "b", "c");
+    }
+
+    @Test
+    void textFirmsAvoidTheWorkerThatFillsFirstAndNeverMove() {
+        placement = new Placement<>(10);
+        addWorkers();
+        place(1, 2);
+
+        assertThat(LongStream.of(1, 2, 3, 4).mapToObj(firm -> placement.claimForGood(firm, LISTENER)))
+                .containsExactly("c", "b", "c", "b");
+        placement.sample(2 * Placement.LINGER_NS);
+        assertThat(placement.claimForGood(2, LISTENER)).isEqualTo("b");
     }
 
     @Test

@@ -20,6 +20,7 @@ import halyard.fix.wire.MsgType;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.GatewaySettings;
+import halyard.gateway.base.Meters;
 import halyard.gateway.orders.IdTexts;
 import halyard.gateway.orders.Name;
 import halyard.gateway.session.Session;
@@ -169,6 +170,11 @@ public final class OrderEntry extends QuietClient {
         orders.clear();
         heldReports.clear();
         pastOrders.close();
+    }
+
+    @Override
+    public Meters meters() {
+        return context.thread().meters;
     }
 
     @Override

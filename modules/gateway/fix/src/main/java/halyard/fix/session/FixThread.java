@@ -3,6 +3,7 @@ package halyard.fix.session;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.MessageReader;
 import halyard.fix.wire.Outbox;
+import halyard.gateway.base.Meters;
 import halyard.gateway.session.GatewayCore;
 import halyard.runtime.ChannelLoop;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 public final class FixThread {
     public final ChannelLoop loop;
     public final GatewayCore core;
+    public final Meters meters;
     public final MessageReader reader = new MessageReader();
 
     final MessageReader sentReader = new MessageReader();
@@ -19,7 +21,8 @@ public final class FixThread {
     private final ArrayDeque<Runnable> stirred = new ArrayDeque<>();
     private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
 
-    public FixThread(ChannelLoop loop, GatewayCore core) {
+    public FixThread(ChannelLoop loop, GatewayCore core, Meters meters) {
+        this.meters = meters;
         this.loop = loop;
         this.core = core;
     }

@@ -79,7 +79,7 @@ public final class Api {
         this.market = market;
         this.sockets = sockets;
         date = new HttpDate(loop);
-        sessions = new SharedSessions(host.venue().current().shardCount(), host.limits());
+        sessions = new SharedSessions(host.venue().current().shardCount(), host.limits(), text.meters);
         fillPages = new FillPage.Shared(sessions.shardCount, new ArrayList<>(), text::later);
     }
 

@@ -3,6 +3,7 @@ package halyard.web.http;
 import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.Meters;
 import halyard.gateway.directory.Login;
 import halyard.gateway.orders.IdTexts;
 import halyard.gateway.queries.ViewPart;
@@ -118,6 +119,11 @@ final class SharedSession extends QuietClient {
                 nextRequest(),
                 new Query(exchange, null, new OrderList(exchange, SessionKey.firm(key), sessions.listBudget)));
         session.queries.openOrders(lastRequest, scope.account(), scope.instrument(), exchange.deadline);
+    }
+
+    @Override
+    public Meters meters() {
+        return sessions.meters;
     }
 
     @Override

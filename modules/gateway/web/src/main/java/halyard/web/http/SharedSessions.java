@@ -1,6 +1,7 @@
 package halyard.web.http;
 
 import halyard.gateway.base.FairBudget;
+import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Login;
 import halyard.gateway.session.GatewayCore;
@@ -16,12 +17,14 @@ final class SharedSessions {
     private static final int FULL_RETRY_MS = 1000;
 
     final int shardCount;
+    final Meters meters;
     final FairBudget listBudget;
 
     private final Int2ObjectHashMap<SharedSession> byKey = new Int2ObjectHashMap<>();
     private final Int2IntCounterMap countByFirm = new Int2IntCounterMap(0);
 
-    SharedSessions(int shardCount, SharedLimits limits) {
+    SharedSessions(int shardCount, SharedLimits limits, Meters meters) {
+        this.meters = meters;
         listBudget = limits.ordersInLists;
         this.shardCount = shardCount;
     }

@@ -3,6 +3,7 @@ package halyard.web.socket;
 import halyard.events.EventReader;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.Meters;
 import halyard.gateway.directory.Login;
 import halyard.gateway.orders.IdTexts;
 import halyard.gateway.queries.Sequences;
@@ -120,6 +121,11 @@ final class SocketSession implements Client {
 
     void onRequest(byte[] json, Deadline deadline) {
         requests.take(json, deadline);
+    }
+
+    @Override
+    public Meters meters() {
+        return server.text.meters;
     }
 
     @Override

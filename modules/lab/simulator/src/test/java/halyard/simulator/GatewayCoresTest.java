@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.base.GatewaySettings;
-import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.session.GatewayCore;
@@ -24,12 +23,12 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
-import halyard.shardprotocol.sbe.OnChannelEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -37,78 +36,72 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Workers of one gateway in South behind one uplink, and real replicas. North leads. */
-final class UplinkTest {
+/** Cores of one gateway in South, and real replicas. North leads. */
+final class GatewayCoresTest {
     private final List<String> log = new ArrayList<>();
     private final FakeWorld world = new FakeWorld(7);
     private final SimulatedVenue venue = new SimulatedVenue(world, 1, line -> log.add(line.text()));
-    private final FakeLoop process = world.newLoop("workers", Site.SOUTH.ordinal());
-    private final Uplink uplink = new Uplink(venue.venue, Site.SOUTH, GatewaySettings.TINY.withCredit(64), 1);
-    private final List<Link> sockets = new ArrayList<>();
-    private long framesFromReplicas;
+    private final FakeLoop process = world.newLoop("cores", Site.SOUTH.ordinal());
+    private final Uplink uplink = new Uplink(venue.venue, Site.SOUTH, GatewaySettings.TINY.withCredit(64), 2);
+    private final Map<Session, Core> cores = new HashMap<>();
     private int ids;
 
     @BeforeEach
     void open() {
         venue.awaitAllServing();
-        new Worker().logOn(0, new Onlooker());
+        new Core().logOn(0, new Onlooker());
         world.runFor(500 * MS);
     }
 
     @Test
-    void moreWorkersAddNoConnectionsAndHardlyAnyFrames() {
-        Session trader = new Worker().logOn(1, new Onlooker());
-        new Worker().watch();
-        long withOneFeed = framesOf(() -> trade(trader, 500));
-        List<Onlooker> feeds =
-                IntStream.range(0, 70).mapToObj(i -> new Worker().watch()).toList();
-        trade(trader, 20);
+    void aCoreWithoutTopicsHasOneSocketToEachSiteAndHardlyAnyFrames() {
+        Session trader = new Core().logOn(1, new Onlooker());
+        var idle = new Core();
+        world.runFor(500 * MS);
+        idle.frames = 0;
 
-        assertThat(framesOf(() -> trade(trader, 500))).isLessThan(withOneFeed * 5 / 4);
-        assertThat(sockets).hasSize(Site.COUNT);
-        assertThat(feeds).allSatisfy(feed -> assertThat(feed.heard).isEqualTo(updates(501, 1020)));
+        for (int i = 0; i < 2000; i++) {
+            submit(trader);
+            world.runFor(MS / 5);
+        }
+
+        int statuses = Site.COUNT * 400 / 40;
+        assertThat(idle.frames).isLessThanOrEqualTo(statuses + 2 * 400 / 10);
+        assertThat(idle.sockets).hasSize(Site.COUNT);
     }
 
     @Test
-    void aMalformedQueryEndsOnlyItsWorkersChannel() {
-        Onlooker feed = new Worker().watch();
-        Session trader = new Worker().logOn(1, new Onlooker());
+    void aMalformedQueryEndsOnlyItsCoresLinks() {
+        var watcher = new Core();
+        Onlooker feed = watcher.watch();
+        Session trader = new Core().logOn(1, new Onlooker());
 
-        sockets.forEach(socket -> sendUnknownRequest(socket, 2));
+        watcher.sockets.forEach(GatewayCoresTest::sendUnknownRequest);
         trade(trader, 20);
         world.runFor(1000 * MS);
 
-        assertThat(log).filteredOn(line -> line.contains("refused a worker")).hasSize(Site.COUNT);
-        assertThat(log).noneMatch(line -> line.contains("dropped the link"));
+        assertThat(log).filteredOn(line -> line.contains("dropped the link")).hasSize(Site.COUNT);
         assertThat(feed.heard).isEqualTo(updates(1, 20));
     }
 
     @Test
-    void othersTradingDoesNotWakeAWorkerButMovesItsCursors() {
-        var quiet = new Worker();
-        Session idle = quiet.logOn(2, new Onlooker());
-        Session trader = new Worker().logOn(1, new Onlooker());
-        trade(trader, 20);
-        quiet.turns = 0;
+    void othersTradingMovesAQuietSessionsCursors() {
+        Session idle = new Core().logOn(2, new Onlooker());
+        Session trader = new Core().logOn(1, new Onlooker());
 
-        for (int i = 0; i < 600; i++) {
-            submit(trader);
-            world.runFor(MS / 2);
-        }
-        world.runFor(30 * MS);
+        trade(trader, 620);
 
-        assertThat(quiet.turns).as("only its ticks").isLessThanOrEqualTo(330 / 15 + 1);
         assertThat(idle.reports.position(0))
                 .isEqualTo(trader.reports.position(0))
                 .isGreaterThan(620);
     }
 
     @Test
-    void aWorkerWithoutTopicsKeepsUpAndMissesNothingOnceItHasSome() {
-        var resting = new Worker();
+    void aCoreWithoutTopicsKeepsUpAndMissesNothingOnceItHasSome() {
+        var resting = new Core();
         var feed = new Onlooker();
         Session idle = resting.logOn(0, feed);
-        Session trader = new Worker().logOn(1, new Onlooker());
+        Session trader = new Core().logOn(1, new Onlooker());
         trade(trader, 3000);
         assertThat(idle.reports.position(0)).isEqualTo(trader.reports.position(0));
 
@@ -119,33 +112,32 @@ final class UplinkTest {
         trade(trader, 100);
 
         assertThat(feed.heard).containsSequence(updates(3002, 3101));
-        assertThat(log).noneMatch(line -> line.contains("dropped a channel"));
+        assertThat(log).noneMatch(line -> line.contains("dropped the link"));
     }
 
     @Test
-    void aStalledWorkerHoldsNobodyUpAndThenMissesNothing() {
-        var slow = new Worker();
+    void aStalledCoreHoldsNobodyUpAndThenMissesNothing() {
+        var slow = new Core();
         Onlooker feed = slow.watch();
         var client = new Onlooker();
-        Session trader = new Worker().logOn(1, client);
+        Session trader = new Core().logOn(1, client);
 
-        slow.isStalled = true;
+        slow.loop().pause();
         trade(trader, 8000);
 
         assertThat(client.heard).hasSize(8000).allMatch(line -> line.startsWith("ack"));
-        assertThat(log).filteredOn(line -> line.contains("far behind")).hasSize(1);
 
-        slow.isStalled = false;
+        slow.loop().resume();
         trade(trader, 1000);
 
         assertThat(feed.heard).isEqualTo(updates(1, 9000));
     }
 
     @Test
-    void eachWorkerLearnsFromItsOwnStreamThatItsAttemptDiedWithTheEpoch() {
+    void eachCoreLearnsFromItsOwnStreamThatItsAttemptDiedWithTheEpoch() {
         List<Onlooker> clients = List.of(new Onlooker(), new Onlooker(), new Onlooker());
         List<Session> sessions = IntStream.range(0, 3)
-                .mapToObj(i -> new Worker().logOn(i + 1, clients.get(i)))
+                .mapToObj(i -> new Core().logOn(i + 1, clients.get(i)))
                 .toList();
         sessions.forEach(session -> trade(session, 1));
         clients.forEach(client -> client.heard.clear());
@@ -158,11 +150,11 @@ final class UplinkTest {
     }
 
     @Test
-    void aWorkerThatUsesAllTheCreditDoesNotShutAnotherOut() {
+    void aCoreThatUsesAllTheCreditDoesNotShutAnotherOut() {
         var loudClient = new Onlooker();
         var quietClient = new Onlooker();
-        Session loud = new Worker().logOn(1, loudClient);
-        Session quiet = new Worker().logOn(2, quietClient);
+        Session loud = new Core().logOn(1, loudClient);
+        Session quiet = new Core().logOn(2, quietClient);
 
         for (int ms = 0; ms < 300; ms++) {
             IntStream.range(0, 100).forEach(i -> submit(loud));
@@ -179,12 +171,6 @@ final class UplinkTest {
         return IntStream.rangeClosed(first, last).mapToObj(i -> "update 1:" + i).toList();
     }
 
-    private long framesOf(Runnable step) {
-        long before = framesFromReplicas;
-        step.run();
-        return framesFromReplicas - before;
-    }
-
     private void trade(Session session, int count) {
         for (int i = 1; i <= count; i++) {
             submit(session);
@@ -193,16 +179,12 @@ final class UplinkTest {
         world.runFor(100 * MS);
     }
 
-    private static void sendUnknownRequest(Link trunk, int channel) {
+    private static void sendUnknownRequest(Link trunk) {
         var header = new MessageHeaderEncoder();
         MutableDirectBuffer frame = trunk.claim(64);
         frame.putInt(0, 1); // The trunk's only strand.
-        int request = new OnChannelEncoder()
-                .wrapAndApplyHeader(frame, Integer.BYTES, header)
-                .channel(channel)
-                .limit();
         int end = new QueryOrderEncoder()
-                .wrapAndApplyHeader(frame, request, header)
+                .wrapAndApplyHeader(frame, Integer.BYTES, header)
                 .limit();
         header.templateId(9999);
         trunk.commit(end);
@@ -219,22 +201,19 @@ final class UplinkTest {
         order.quantity = 1;
         order.price = 100;
         session.submit(ids, order, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
+        Objects.requireNonNull(cores.get(session)).loop().wake();
     }
 
-    private final class Worker implements Duty {
-        boolean isStalled;
-        int turns;
+    private final class Core implements Duty {
+        final List<Link> sockets = new ArrayList<>();
+        long frames;
+        private @Nullable FakeLoop loop;
         private @Nullable GatewayCore core;
 
-        Worker() {
-            process.spawn("worker", loop -> {
+        Core() {
+            loop = (FakeLoop) process.spawn("core", own -> {
                 core = new GatewayCore(
-                        venue.venue,
-                        uplink,
-                        new Logins(),
-                        new SharedLimits(uplink.settings),
-                        new Counting(loop),
-                        new Meters());
+                        venue.venue, uplink, new Logins(), new SharedLimits(uplink.settings), new Counting(own, this));
                 return this;
             });
             world.runFor(20 * MS);
@@ -243,6 +222,7 @@ final class UplinkTest {
         Session logOn(int number, Onlooker client) {
             var login = Objects.requireNonNull(core().authenticate(SimulatedVenue.KEY));
             Session session = core().open(login, number, List.of(), client);
+            cores.put(session, this);
             world.runFor(20 * MS);
             return session;
         }
@@ -256,8 +236,11 @@ final class UplinkTest {
 
         @Override
         public long work(long nowNs) {
-            turns++;
-            return isStalled ? nowNs + MS : core().work(nowNs);
+            return core().work(nowNs);
+        }
+
+        FakeLoop loop() {
+            return Objects.requireNonNull(loop);
         }
 
         private GatewayCore core() {
@@ -266,10 +249,13 @@ final class UplinkTest {
     }
 
     /** Counts the connections that open, and their frames. */
-    private final class Counting implements ForwardingLoop {
+    private static final class Counting implements ForwardingLoop {
         private final Loop loop;
 
-        Counting(Loop loop) {
+        private final Core core;
+
+        Counting(Loop loop, Core core) {
+            this.core = core;
             this.loop = loop;
         }
 
@@ -279,22 +265,17 @@ final class UplinkTest {
         }
 
         @Override
-        public Loop spawn(String name, Function<Loop, Duty> factory) {
-            return loop.spawn(name, spawned -> factory.apply(new Counting(spawned)));
-        }
-
-        @Override
         public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
             return loop.connect(address, maxFrameLength, new LinkHandler() {
                 @Override
                 public void onOpen(Link link) {
-                    sockets.add(link);
+                    core.sockets.add(link);
                     handler.onOpen(link);
                 }
 
                 @Override
                 public void onFrame(Link link, DirectBuffer frame, int length) {
-                    framesFromReplicas++;
+                    core.frames++;
                     handler.onFrame(link, frame, length);
                 }
 

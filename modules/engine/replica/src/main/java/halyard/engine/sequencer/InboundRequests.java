@@ -38,11 +38,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
-/**
- * One sender of attempts and queries on an {@link InboundLink}. Leases and convoys tell senders apart, so two workers of one
- * gateway are as two gateways. Whatever needs the books or the history goes on to its {@code Follower}.
- */
-final class InboundChannel {
+/** The attempts and queries on an {@link InboundLink}. Whatever needs the books or the history goes on to its {@code Follower}. */
+final class InboundRequests {
     private static final int MAX_UNREAD_REQUEST_BYTES = 32 << 20;
 
     private final InboundLink.Desk desk;
@@ -59,9 +56,7 @@ final class InboundChannel {
     /** What its requests were let in by. Operators and gateways of feature level 6 don't say. */
     private DirectoryMark heeded = new DirectoryMark(Integer.MAX_VALUE, Integer.MAX_VALUE);
 
-    private boolean isGreeted;
-
-    InboundChannel(InboundLink.Desk desk, Link link, TransitClock transit, Credits.Account account) {
+    InboundRequests(InboundLink.Desk desk, Link link, TransitClock transit, Credits.Account account) {
         this.desk = desk;
         this.link = link;
         this.transit = transit;
@@ -72,14 +67,6 @@ final class InboundChannel {
         knowsAccessOf = firm -> desk.matcher().accessLosses.areKnownAt(heeded, firm);
         lease = new Lease(replies, transit);
         fresh = new FreshPositions(desk.replication(), desk.matcher(), replies);
-    }
-
-    /** Sends a worker its one status, after which its gateway gives it those of the link. */
-    void greet(Consumer<Replies> status) {
-        if (!isGreeted) {
-            isGreeted = true;
-            status.accept(replies);
-        }
     }
 
     /** Whether it needs {@link #work}. Only a request makes it so. */

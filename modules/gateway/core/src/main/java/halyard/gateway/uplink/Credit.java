@@ -1,0 +1,42 @@
+package halyard.gateway.uplink;
+
+import halyard.orders.MalformedDataException;
+
+/** How many more attempts of one kind a link may carry. */
+final class Credit {
+    private long sent;
+    private long released;
+    private int allowed;
+
+    int left() {
+        return (int) Math.max(0, allowed - (sent - released));
+    }
+
+    /** What the replica has yet to release. */
+    int used() {
+        return (int) Math.max(0, sent - released);
+    }
+
+    void spend() {
+        sent++;
+    }
+
+    void allow(int underWay) {
+        allowed = underWay;
+    }
+
+    /** The replica has released so many in all. */
+    void onReleased(long total) {
+        if (total < released || total - released > Integer.MAX_VALUE) {
+            throw new MalformedDataException("it released attempts that it was not sent");
+        }
+        released = total;
+    }
+
+    /** For the next connection. */
+    void reset() {
+        sent = 0;
+        released = 0;
+        allowed = 0;
+    }
+}
