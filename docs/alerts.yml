@@ -125,10 +125,11 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of attempts are rejected with the cause {{ $labels.cause }}."
 
-      # West's acks always take a 70 ms round trip.
+      # The far site's acks always take a long round trip.
       - alert: HalyardAcksAreSlow
         expr: |
-          histogram_quantile(0.99, sum by (site, le) (rate(halyard_gateway_ack_seconds_bucket{site!="west"}[1m]))) > 0.025
+          histogram_quantile(0.99, sum by (site, le) (rate(halyard_gateway_ack_seconds_bucket[1m]))) > 0.025
+            unless on (site) halyard_gateway_in_far_site == 1
         for: 90s
         labels: {severity: warn}
         annotations:

@@ -113,6 +113,13 @@ class ResendTest(CallingTest):
         await self.assert_end_as(ends, Unanswered, Ack)
         self.assertEqual(self.gateway.barriers, [])
 
+    async def test_even_if_two_of_the_earlier_calls_have_one_id(self) -> None:
+        await self.connect(share_session=True)
+        ends = await self.send(self.replace("a", "a1"), self.replace("a", "a1"), self.replace("a", "a2"))
+
+        self.assertEqual(await self.break_and_ack("a2"), ["a2"])
+        await self.assert_end_as(ends, Unanswered, Unanswered, Ack)
+
     async def test_a_cancel_needs_no_barrier_and_waits_for_no_order(self) -> None:
         ends = await self.send(self.new("a"), self.cancel("z", "c"))
         await self.move_without_passing_barriers()

@@ -28,6 +28,8 @@ tests:
       - {series: 'halyard_gateway_ack_seconds_bucket{site="south",le="0.07"}', values: 0x36}
       - {series: 'halyard_gateway_ack_seconds_bucket{site="south",le="0.075"}', values: 0+100x36}
       - {series: 'halyard_gateway_ack_seconds_bucket{site="south",le="+Inf"}', values: 0+100x36}
+      - {series: 'halyard_gateway_in_far_site{site="south"}', values: 0x36}
+      - {series: 'halyard_gateway_in_far_site{site="west"}', values: 1x36}
       - {series: 'halyard_gateway_ack_seconds_bucket{site="west",le="0.075"}', values: 0+100x36}
       - {series: 'halyard_gateway_ack_seconds_bucket{site="west",le="+Inf"}', values: 0+100x36}
     promql_expr_test:

@@ -47,6 +47,7 @@ public final class ClientBuilder {
 
     private final List<GatewayAddress> gateways = new ArrayList<>();
     private @Nullable Site home;
+    private Site farSite = Site.WEST;
     private String key = "";
     private int session;
     private int window = ClientSettings.DEFAULT_WINDOW;
@@ -67,6 +68,12 @@ public final class ClientBuilder {
     /** The site to use whenever it works. The default is the first gateway's. */
     public ClientBuilder home(Site home) {
         this.home = home;
+        return this;
+    }
+
+    /** The venue's {@code far_site}, which is tried last unless it is home. The default is West. */
+    public ClientBuilder farSite(Site farSite) {
+        this.farSite = farSite;
         return this;
     }
 
@@ -239,7 +246,7 @@ public final class ClientBuilder {
                 ? home
                 : gateways.isEmpty() ? Site.NORTH : gateways.get(0).site();
         return new HalyardClient(
-                new ClientSettings(gateways, site, key, session, window, retries, patienceNs, silenceNs, cursors),
+                new ClientSettings(gateways, site, key, session, window, retries, patienceNs, silenceNs, cursors, farSite),
                 this);
     }
 

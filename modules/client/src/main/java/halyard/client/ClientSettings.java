@@ -12,6 +12,7 @@ import java.util.List;
  * @param patienceNs how long after its submission an action or mass cancel has ended, as unknown if need be
  * @param silenceNs the silence after which a gateway counts as lost
  * @param cursors where the report stream resumes
+ * @param farSite the one that is far from the other two
  */
 public record ClientSettings(
         List<GatewayAddress> gateways,
@@ -22,7 +23,8 @@ public record ClientSettings(
         Retries retries,
         long patienceNs,
         long silenceNs,
-        Cursors cursors) {
+        Cursors cursors,
+        Site farSite) {
 
     /** A third of a second at 200,000 actions a second. Memory is taken only as the window fills. */
     public static final int DEFAULT_WINDOW = 1 << 16;
@@ -64,27 +66,32 @@ public record ClientSettings(
                 Retries.IN_DOUBT,
                 DEFAULT_PATIENCE_NS,
                 DEFAULT_SILENCE_NS,
-                Cursors.NONE);
+                Cursors.NONE,
+                Site.WEST);
     }
 
     public ClientSettings withWindow(int window) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     public ClientSettings withRetries(Retries retries) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     public ClientSettings withPatienceNs(long patienceNs) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     public ClientSettings withSilenceNs(long silenceNs) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     public ClientSettings withCursors(Cursors cursors) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
+    }
+
+    public ClientSettings withFarSite(Site farSite) {
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     /** How long after its submission a new order or replace may still be sequenced: 1.5 s by default. */
@@ -99,7 +106,8 @@ public record ClientSettings(
 
     /** 0 for the home site, 1 for the nearest and 2 for the last. */
     int rankOf(Site site) {
-        return site == home ? 0 : site == home.nearest() ? 1 : 2;
+        boolean isNearest = home == farSite ? site == home.nearest() : site != farSite;
+        return site == home ? 0 : isNearest ? 1 : 2;
     }
 
     /** Leaves the key out, so that it can't end up in a log. */

@@ -293,6 +293,16 @@ class GatewayChoiceTest {
     }
 
     @Test
+    void theFarSiteIsTriedLastWhicheverItIs() {
+        scene.start(settings -> settings.withFarSite(SOUTH));
+
+        scene.north.drop();
+        scene.run(20);
+
+        assertThat(scene.visits).containsExactly(NORTH, WEST);
+    }
+
+    @Test
     void twoSitesThatNameEachOtherCauseNoFlapping() {
         scene.north.onAttempt = attempt -> scene.north.reject(attempt.request(), 20, SiteCode.SOUTH);
         scene.north.reachable[0] = false;

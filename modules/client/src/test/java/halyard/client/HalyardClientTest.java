@@ -126,11 +126,15 @@ class HalyardClientTest {
     void aReceiptThatWaitedForABarrierIsSavedAndHandedOver() {
         loop.execute(() -> {
             gateway.passesBarriers = false;
+            gateway.namesRequests = false;
             gateway.onAttempt = gateway::ack;
         });
         builder.onSave(cursors -> {
             if (cursors.shards().get(0).number() == 1) {
-                loop.execute(() -> gateway.passBarrier(0));
+                loop.execute(() -> {
+                    gateway.passesBarriers = true;
+                    gateway.passBarrier(0);
+                });
             }
         });
         try (HalyardClient client = builder.patience(Duration.ofSeconds(60)).connect()) {

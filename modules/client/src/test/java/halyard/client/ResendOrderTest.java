@@ -216,6 +216,18 @@ class ResendOrderTest {
     }
 
     @Test
+    void norAnyOfItsEarlierCallsWithOneId() {
+        scene.beforeStart = ClientCore::shareSession;
+        scene.start().submit(action(REPLACE, 1, 1, "twice"));
+        scene.submit(action(REPLACE, 1, 1, "twice"));
+        scene.submit(action(REPLACE, 1, 1, "last"));
+
+        moveSouth();
+
+        assertThat(south.attemptedIds()).containsExactly("last");
+    }
+
+    @Test
     void noOrderIsSentBehindALaterMassCancel() {
         scene.start().order("covered");
         scene.submit(action(NEW, 2, 1, "spared"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.client.ScriptedGateway.Attempt;
+import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.SiteCode;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -13,7 +14,11 @@ import halyard.orders.Site;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -21,6 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SubmissionTest {
+    private static final long ROUND_TRIP_NS = 200_000;
+
     private final Scene scene = new Scene();
     private final ScriptedGateway north = scene.north;
 
@@ -396,6 +403,10 @@ class SubmissionTest {
     @Test
     void everySubmissionEndsOnceAndInItsTurnWhateverTheGatewaysAnswer() {
         var kinds = new ArrayList<ActionKind>();
+        var lastTriedNs = new HashMap<Integer, Long>();
+        var firstTakenNs = new TreeMap<Integer, Long>();
+        var acked = new HashSet<Integer>();
+        var leftUnknown = new HashSet<Integer>();
         RandomGenerator random = scene.world.random();
         for (ScriptedGateway gateway : List.of(north, scene.south, scene.west)) {
             gateway.onLogon = () -> Arrays.setAll(
@@ -404,14 +415,21 @@ class SubmissionTest {
                             north.positions[shard],
                             Math.max(scene.south.positions[shard], scene.west.positions[shard])));
             gateway.onAttempt = attempt -> {
+                int call = Integer.parseInt(attempt.clientId());
                 int dice = random.nextInt(1000);
+                lastTriedNs.put(call, attempt.atNs());
+                if (dice >= 100 && attempt.kind() != KindCode.CANCEL) {
+                    firstTakenNs.putIfAbsent(call, attempt.atNs());
+                }
                 if (dice == 0) {
                     gateway.drop();
                 } else if (dice < 100) {
                     gateway.reject(attempt);
                 } else if (dice < 150) {
+                    leftUnknown.add(call);
                     gateway.unknown(attempt);
                 } else {
+                    acked.add(call);
                     gateway.ack(attempt);
                 }
             };
@@ -434,12 +452,18 @@ class SubmissionTest {
                     .filteredOn(call -> call % 2 == shard && kinds.get(call) != ActionKind.CANCEL)
                     .isSorted();
         }
-        assertThat(scene.answers)
-                .hasSize(20_000)
-                .filteredOn(answer -> !answer.endsWith("acked"))
-                .as("only those that a later one passed fail")
-                .hasSizeLessThan(4000)
-                .map(answer -> kinds.get(Integer.parseInt(answer.split(" ", -1)[1])))
-                .doesNotContain(ActionKind.CANCEL);
+        assertThat(scene.answers).hasSize(20_000);
+        for (String answer : scene.answers) {
+            int call = Integer.parseInt(answer.split(" ", -1)[1]);
+            assertThat(answer).endsWith(acked.contains(call) ? "acked" : leftUnknown.contains(call) ? "UNKNOWN" : "REJECTED");
+            if (!acked.contains(call)) {
+                long refusalHeardNs = Objects.requireNonNull(lastTriedNs.get(call)) + ROUND_TRIP_NS;
+                assertThat(kinds.get(call)).isNotEqualTo(ActionKind.CANCEL);
+                assertThat(firstTakenNs.tailMap(call, false).entrySet().stream()
+                                .anyMatch(later -> later.getKey() % 2 == call % 2 && later.getValue() <= refusalHeardNs))
+                        .as("%s was passed by a later call that had left before its refusal came", answer)
+                        .isTrue();
+            }
+        }
     }
 }

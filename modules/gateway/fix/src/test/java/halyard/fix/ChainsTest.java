@@ -332,6 +332,21 @@ public class ChainsTest extends SharedVenue {
                     .toList();
             answers.get(0).has("150=5|97=Y|11=b");
             answers.get(1).has("150=4|11=c|20010=a");
+            other.ask(order("last", 1, symbol, "buy", "1", "5")).has("150=0|11=last");
+        }
+    }
+
+    @Test
+    void norDoesItsRepeatOnceThatHasCome() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(SOUTH);
+                var other = venue().trader(NORTH)) {
+            owner.ask(order("a", 1, symbol, "buy", "1", "5"));
+            owner.ask(replace("b", "a", symbol, "6")).has("150=5");
+
+            other.ask(order("b", 1, symbol, "buy", "1", "5")).has("150=5|97=Y|11=b");
+
+            other.ask(cancel("c", "b", symbol)).has("150=4|11=c|20010=a");
         }
     }
 

@@ -28,6 +28,7 @@ final class RankedProgramsTest extends PlainScenario {
     private static final long ERROR_MICROS = 10_000_000;
 
     private int orders;
+    private boolean programsStartLate;
 
     @Override
     int shardCount() {
@@ -258,13 +259,49 @@ final class RankedProgramsTest extends PlainScenario {
     /** As after shard 0 has lost the ranks that it gave. */
     @Test
     void aRankPassesAHolderThatOnlyAnotherShardKnowsOf() {
-        PlainClient ended = plainClient(Site.NORTH).inGeneration(9L << Integer.SIZE);
+        PlainClient ended = plainClient(Site.NORTH).inGeneration(1L << 60);
         ended.instrument = 2;
         ended.buy("a");
         assertThat(ended.awaitAnswer("a")).isEqualTo("a RESTED");
         ended.close();
 
         assertThat(new Program(Site.SOUTH, 0).buys(2)).isTrue();
+    }
+
+    /** In 0.4.0 any shard counted ranks from 1. */
+    @Test
+    void andOneFromBeforeTheUpgradeOnAShardThatIsAway() {
+        Program newer = startWhileAHolderOfShard1IsUnseen(9L << Integer.SIZE);
+
+        assertThat(newer.buys(2)).isTrue();
+    }
+
+    /** Nothing can show that its client didn't come later. */
+    @Test
+    void aMadeUpGenerationThereStopsOneProgramButNotTheNext() {
+        Program stopped = startWhileAHolderOfShard1IsUnseen(1L << 60);
+        long position = venue.replica(Site.SOUTH, 1).replica().position();
+
+        assertThat(stopped.buys(2)).isFalse();
+
+        assertThat(stopped.refusals).containsExactly("another client has taken the session over");
+        assertThat(venue.replica(Site.SOUTH, 1).replica().position()).isEqualTo(position);
+        var next = new Program(Site.SOUTH, 0);
+        assertThat(List.of(next.buys(1), next.buys(2))).containsOnly(true);
+    }
+
+    private Program startWhileAHolderOfShard1IsUnseen(long generation) {
+        PlainClient ended = plainClient(Site.NORTH).inGeneration(generation);
+        ended.instrument = 2;
+        ended.buy("a");
+        ended.awaitAnswer("a");
+        ended.close();
+        setShardRunning(1, false);
+        programsStartLate = true;
+        var newer = new Program(Site.SOUTH, 0, 3000);
+        assertThat(newer.buys(1)).isTrue();
+        setShardRunning(1, true);
+        return newer;
     }
 
     @Test
@@ -416,8 +453,12 @@ final class RankedProgramsTest extends PlainScenario {
                     Retries.ALL,
                     ClientSettings.DEFAULT_PATIENCE_NS,
                     300 * SimulatedVenue.MS,
-                    Cursors.NONE);
+                    Cursors.NONE,
+                    Site.WEST);
             core = new ClientCore(loop, settings, this);
+            if (programsStartLate) {
+                core.startLate();
+            }
             loop.start(started -> core);
             run(runMs);
         }

@@ -60,6 +60,10 @@ final class GatewayMonitor {
                 point -> point.accept(Labels.of("site", host.site().toString()), (double)
                         (host.venue().current().shardCount() - shardsInReach())));
         metrics.gauge(
+                "halyard_gateway_in_far_site",
+                "1 if its site is the far one, so that every ack takes a long round trip.",
+                point -> point.accept(Labels.of("site", host.site().toString()), host.venue().current().geography().isFar(host.site()) ? 1.0 : 0.0));
+        metrics.gauge(
                 "halyard_gateway_sessions",
                 "Open sessions.",
                 point -> interfaces.forEach(each -> point.accept(labels(each), (double) each.sessions())));
