@@ -9,7 +9,7 @@ from audit.naming import Naming
 from audit.record import NO_ORDER, Connected, Contest, LoggedOn
 from audit.wire import (
     FIRST_TAG, BarrierPassed, CancelOnDisconnect, Close, Closing, Generation, Heartbeat, Kind, LaterGeneration, Logon,
-    Origin, encode, frame, key_of,
+    Origin, Sender, Submit, encode, frame, key_of,
 )
 
 from .story import BUY, SELL
@@ -40,13 +40,16 @@ class HoldersTest(StoryTest):
 
     def test_the_tag_is_that_of_an_attempt_that_was_not_rejected(self) -> None:
         for request, broken in ((3, set()), (2, {Promise.REFUSED}), (77, {Promise.OWNED})):
-            self.assertEqual(self.after("made", Origin(key_of(BUY), FIRST_TAG + request, True)), broken)
+            self.assertEqual(self.after("made", Origin(key_of(BUY), FIRST_TAG + request, Sender.OTHER)), broken)
 
-    def test_just_another_sessions_or_a_sharers_action_is_shared(self) -> None:
-        self.assertEqual(self.after("made", Origin(key_of(BUY), FIRST_TAG + 3, False)), {Promise.OWNED})
-        self.assertEqual(self.after("sold", Origin(key_of(SELL), FIRST_TAG + 1, True)), {Promise.OWNED})
+    def test_an_action_is_its_own_connections_and_a_sharers_is_never_the_holders(self) -> None:
+        def allowed(name: str, action: Submit, request: int) -> set[Sender]:
+            return {each for each in Sender if not self.after(name, Origin(key_of(action), FIRST_TAG + request, each))}
+
+        self.assertEqual(allowed("made", BUY, 3), {Sender.OTHER})
+        self.assertEqual(allowed("sold", SELL, 1), {Sender.HOLDER, Sender.OWN})
         self.change("north connects", is_sharer=True)
-        self.assertEqual(self.after("sold", Origin(key_of(SELL), FIRST_TAG + 1, True)), set())
+        self.assertEqual(allowed("sold", SELL, 1), {Sender.OWN})
 
     def test_nobody_is_displaced_without_a_rival(self) -> None:
         for message in (LaterGeneration(9, 0), Close(Closing.SUPERSEDED, ""), Contest("it", "trades", "is stopped")):

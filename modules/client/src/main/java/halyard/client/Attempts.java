@@ -9,8 +9,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -182,20 +184,27 @@ final class Attempts {
     /** A sharer has no barrier, so a resend might follow a later action's first attempt. It must not undo one about the same order. */
     private void retireSuperseded(long nowNs) {
         record Order(int account, int instrument, String name) {}
-        var byOrder = new HashMap<Order, List<Submission>>();
-        for (Submission open : table.all()) {
-            if (open.inDoubt && CallOrder.takesPart(open)) {
-                Action action = open.action;
+        var laterIds = new HashMap<Order, Set<Long>>();
+        var superseded = new ArrayDeque<Submission>();
+        List<Submission> calls = table.all();
+        for (int i = calls.size() - 1; i >= 0; i--) {
+            Submission call = calls.get(i);
+            if (CallOrder.takesPart(call)) {
+                Action action = call.action;
                 String name = action.isQuote() ? "" : (action.hasRef() ? action.refId : action.clientId).toString();
-                List<Submission> earlierCalls = byOrder.computeIfAbsent(
-                        new Order(action.account, action.instrument, name), absent -> new ArrayList<>());
-                for (Submission earlier : earlierCalls) {
-                    if (earlier.state == State.IN_LINE && earlier.hash != open.hash) {
-                        retire(earlier, nowNs);
-                    }
+                Set<Long> inDoubt = laterIds.computeIfAbsent(
+                        new Order(action.account, action.instrument, name), absent -> new HashSet<>());
+                if (inDoubt.size() > (inDoubt.contains(call.hash) ? 1 : 0)) {
+                    superseded.addFirst(call);
                 }
-                earlierCalls.removeIf(earlier -> earlier.state != State.IN_LINE);
-                earlierCalls.add(open);
+                if (call.inDoubt) {
+                    inDoubt.add(call.hash);
+                }
+            }
+        }
+        for (Submission call : superseded) {
+            if (call.state == State.IN_LINE) {
+                retire(call, nowNs);
             }
         }
     }

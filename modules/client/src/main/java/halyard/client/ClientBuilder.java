@@ -246,7 +246,8 @@ public final class ClientBuilder {
                 ? home
                 : gateways.isEmpty() ? Site.NORTH : gateways.get(0).site();
         return new HalyardClient(
-                new ClientSettings(gateways, site, key, session, window, retries, patienceNs, silenceNs, cursors, farSite),
+                new ClientSettings(
+                        gateways, site, key, session, window, retries, patienceNs, silenceNs, cursors, farSite),
                 this);
     }
 

@@ -71,27 +71,33 @@ public record ClientSettings(
     }
 
     public ClientSettings withWindow(int window) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
+        return new ClientSettings(
+                gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     public ClientSettings withRetries(Retries retries) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
+        return new ClientSettings(
+                gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     public ClientSettings withPatienceNs(long patienceNs) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
+        return new ClientSettings(
+                gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     public ClientSettings withSilenceNs(long silenceNs) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
+        return new ClientSettings(
+                gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     public ClientSettings withCursors(Cursors cursors) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
+        return new ClientSettings(
+                gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     public ClientSettings withFarSite(Site farSite) {
-        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
+        return new ClientSettings(
+                gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors, farSite);
     }
 
     /** How long after its submission a new order or replace may still be sequenced: 1.5 s by default. */

@@ -228,6 +228,20 @@ class ResendOrderTest {
     }
 
     @Test
+    void norOneThatWasRejected() {
+        scene.beforeStart = ClientCore::shareSession;
+        scene.start(settings -> settings.withRetries(Retries.ALL)).submit(action(REPLACE, 1, 1, "rejected"));
+        scene.submit(action(REPLACE, 1, 1, "last"));
+        scene.run(1);
+        north.reject(north.attempts.get(0));
+
+        moveSouth();
+
+        assertThat(south.attemptedIds()).containsExactly("last");
+        assertThat(scene.answers).containsExactly("1 rejected REJECTED");
+    }
+
+    @Test
     void noOrderIsSentBehindALaterMassCancel() {
         scene.start().order("covered");
         scene.submit(action(NEW, 2, 1, "spared"));

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -26,7 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SubmissionTest {
-    private static final long ROUND_TRIP_NS = 200_000;
+    /** With the loops' own turns. */
+    private static final long ROUND_TRIP_NS = 220_000;
 
     private final Scene scene = new Scene();
     private final ScriptedGateway north = scene.north;
@@ -406,7 +408,8 @@ class SubmissionTest {
         var lastTriedNs = new HashMap<Integer, Long>();
         var firstTakenNs = new TreeMap<Integer, Long>();
         var acked = new HashSet<Integer>();
-        var leftUnknown = new HashSet<Integer>();
+        var dropsBeforeUnknown = new HashMap<Integer, Integer>();
+        var drops = new AtomicInteger();
         RandomGenerator random = scene.world.random();
         for (ScriptedGateway gateway : List.of(north, scene.south, scene.west)) {
             gateway.onLogon = () -> Arrays.setAll(
@@ -422,11 +425,12 @@ class SubmissionTest {
                     firstTakenNs.putIfAbsent(call, attempt.atNs());
                 }
                 if (dice == 0) {
+                    drops.incrementAndGet();
                     gateway.drop();
                 } else if (dice < 100) {
                     gateway.reject(attempt);
                 } else if (dice < 150) {
-                    leftUnknown.add(call);
+                    dropsBeforeUnknown.put(call, drops.get());
                     gateway.unknown(attempt);
                 } else {
                     acked.add(call);
@@ -434,6 +438,8 @@ class SubmissionTest {
                 }
             };
         }
+        var dropsAtEnd = new ArrayList<Integer>();
+        scene.onAnswer = () -> dropsAtEnd.add(drops.get());
         scene.start(settings -> settings.withRetries(Retries.ALL).withPatienceNs(ClientSettings.FOREVER));
         for (int i = 0; i < 20_000; i++) {
             ActionKind kind = ActionKind.values()[random.nextInt(4)];
@@ -453,14 +459,21 @@ class SubmissionTest {
                     .isSorted();
         }
         assertThat(scene.answers).hasSize(20_000);
-        for (String answer : scene.answers) {
+        for (int i = 0; i < scene.answers.size(); i++) {
+            String answer = scene.answers.get(i);
             int call = Integer.parseInt(answer.split(" ", -1)[1]);
-            assertThat(answer).endsWith(acked.contains(call) ? "acked" : leftUnknown.contains(call) ? "UNKNOWN" : "REJECTED");
+            Integer doubtedAt = dropsBeforeUnknown.get(call);
+            // Only a new connection's barrier ends a doubt.
+            String failure = doubtedAt == null
+                    ? "REJECTED"
+                    : doubtedAt.equals(dropsAtEnd.get(i)) ? "UNKNOWN" : "(UNKNOWN|REJECTED)";
+            assertThat(answer).matches(".* " + (acked.contains(call) ? "acked" : failure));
             if (!acked.contains(call)) {
                 long refusalHeardNs = Objects.requireNonNull(lastTriedNs.get(call)) + ROUND_TRIP_NS;
                 assertThat(kinds.get(call)).isNotEqualTo(ActionKind.CANCEL);
                 assertThat(firstTakenNs.tailMap(call, false).entrySet().stream()
-                                .anyMatch(later -> later.getKey() % 2 == call % 2 && later.getValue() <= refusalHeardNs))
+                                .anyMatch(
+                                        later -> later.getKey() % 2 == call % 2 && later.getValue() <= refusalHeardNs))
                         .as("%s was passed by a later call that had left before its refusal came", answer)
                         .isTrue();
             }

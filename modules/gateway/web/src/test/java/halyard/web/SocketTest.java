@@ -191,9 +191,8 @@ class SocketTest extends VenueTest {
             other.awaitHeartbeat(shard -> true); // Its reports start only from there.
             one.send(
                     "{'type':'new','account':101,'instrument':'I20','client_id':'shared','side':'buy','quantity':'1','price':'1','time_in_force':'ioc'}");
-            for (Stream each : List.of(one, other)) {
-                assertHas(each.next(), "{'type':'ack','client_id':'shared','shared':true}");
-            }
+            assertHas(one.next(), "{'type':'ack','client_id':'shared','origin':'own'}");
+            assertHas(other.next(), "{'type':'ack','client_id':'shared','origin':'other'}");
             assertHas(other.ask("{'type':'barrier','request':'1','shard':0}"), "{'type':'invalid'}");
         }
     }

@@ -62,7 +62,9 @@ final class GatewayMonitor {
         metrics.gauge(
                 "halyard_gateway_in_far_site",
                 "1 if its site is the far one, so that every ack takes a long round trip.",
-                point -> point.accept(Labels.of("site", host.site().toString()), host.venue().current().geography().isFar(host.site()) ? 1.0 : 0.0));
+                point -> point.accept(
+                        Labels.of("site", host.site().toString()),
+                        host.venue().current().geography().isFar(host.site()) ? 1.0 : 0.0));
         metrics.gauge(
                 "halyard_gateway_sessions",
                 "Open sessions.",

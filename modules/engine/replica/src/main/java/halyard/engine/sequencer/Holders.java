@@ -39,7 +39,10 @@ final class Holders {
     private final Int2ObjectHashMap<Holding> unmatched = new Int2ObjectHashMap<>();
     private final ArrayDeque<Holding> inOrder = new ArrayDeque<>();
     private @Nullable SessionRows matched;
-    /** The journal has each rank without this, so a new era lifts it however many there have been. */
+    /**
+     * The journal has each rank without this, so a new era lifts it however many there have been. The first lift passes the ranks that
+     * 0.4.0 gave on other shards.
+     */
     private long liftOfEra;
 
     Holders(Members members) {
@@ -47,7 +50,7 @@ final class Holders {
     }
 
     void reset(SessionRows rows, int era) {
-        liftOfEra = era * RANKS_PER_ERA;
+        liftOfEra = (era + 1) * RANKS_PER_ERA;
         matched = rows;
         unmatched.clear();
         inOrder.clear();
