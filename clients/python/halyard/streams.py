@@ -19,19 +19,14 @@ class Cursor:
 
 @dataclass(frozen=True)
 class Undone:
-    """What a cut had the program undo: a shard's acks after a position, of earlier eras or from before it was told."""
+    """What a cut had the program undo: a shard's acks after a position, of the eras before this one."""
 
     shard: int
     position: int
     era: int
-    told_micros: int = 0
 
     def covers(self, ack: Json) -> bool:
-        if ack["shard"] != self.shard or int(ack["position"]) <= self.position:
-            return False
-        # Whatever the clocks say, this client's own request came after the cut was told.
-        may_be_older = self.told_micros and "request" not in ack
-        return bool(ack["era"] < self.era or (may_be_older and int(ack["time_micros"]) < self.told_micros))
+        return bool(ack["shard"] == self.shard and int(ack["position"]) > self.position and ack["era"] < self.era)
 
 
 class Cursors(dict[int, Cursor]):
@@ -67,7 +62,7 @@ class Reports:
     def resume(self, saved: Json) -> None:
         self.cursors.update((cursor["shard"], Cursor(**cursor)) for cursor in saved["cursors"])
         self._first_logon = saved.get("first_logon", "")
-        self._undone = [Undone(**acks) for acks in saved.get("undone", [])]
+        self._undone = [Undone(acks["shard"], acks["position"], acks["era"]) for acks in saved.get("undone", [])]
 
     def save(self) -> Json:
         """A shard that has yet to be heard may be at work before a restart, which resumes it from the first logon."""
@@ -86,7 +81,7 @@ class Reports:
             position, number = int(cut["resume_position"]), int(cut["resume_report_number"])
             shard, seen = cut["shard"], int(cut["position"])
             other.cursors[shard] = Cursor(shard, position, number, cut["resume_era"], seen)
-            other._undone.append(Undone(shard, seen, cut["resume_era"], int(cut.get("told_micros", 0))))
+            other._undone.append(Undone(shard, seen, cut["resume_era"]))
         return other
 
     def for_logon(self) -> Json:

@@ -43,15 +43,12 @@ class CutsTest(unittest.TestCase):
 
         self.assertEqual(self.heard, ["kept"])
 
-    def test_acks_of_the_new_era_come_again_if_they_are_from_before_the_cut_was_told(self) -> None:
-        self.reports.on_accepted({"shard_count": 1, "first_logon": "", "time_micros": "400"})
-        self.restart({**cut(1, era=1), "told_micros": "500"})
+    def test_cursors_of_the_last_release_still_owe_their_kept_acks(self) -> None:
+        self.reports.resume({"cursors": [], "undone": [{"shard": 0, "position": 1, "era": 1, "told_micros": 500}]})
 
-        self.ack("undone", 2, era=1, time_micros="499")
-        self.ack("this client's", 3, era=1, time_micros="499", request="1")
-        self.ack("later", 4, era=1, time_micros="500")
+        self.ack("kept", 2)
 
-        self.assertEqual(self.heard, ["undone"])
+        self.assertEqual(self.heard, ["kept"])
 
     def test_no_heartbeat_moves_a_cursor_past_a_kept_ack_that_is_still_unheard(self) -> None:
         self.restart(cut(1, era=1))

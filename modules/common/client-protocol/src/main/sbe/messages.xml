@@ -338,7 +338,7 @@
     <field name="resumeReportNumber" id="4" type="int64"/>
     <field name="resumeEra" id="5" type="uint16"/>
     <field name="shard" id="6" type="uint16"/>
-    <field name="toldMicros" id="7" type="int64" description="The shard's acks with an earlier time were made before this message."/>
+    <field name="toldMicros" id="7" type="int64" description="Always 0."/>
   </sbe:message>
   <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a shard has journaled a greater one. Close follows.">
     <field name="generation" id="1" type="int64"/>

@@ -232,7 +232,6 @@
     <field name="unorderedIds" id="150" type="int64" description="History.unorderedIds."/>
     <field name="diskLookups" id="151" type="int64" description="History.diskLookups."/>
     <field name="missedCloses" id="152" type="int64" description="Books.missedCloses."/>
-    <field name="booksMicros" id="186" type="int64" description="The time that its matched entries have brought the books to."/>
     <field name="tenancy" id="190" type="int32" description="Its own, by its venue file."/>
     <field name="tenancies" id="191" type="BySite" description="The highest that it knows each seat to have had."/>
     <field name="counts" id="192" type="Bool" description="It has recovered, so it is one of the copies, even if it doesn't serve yet."/>

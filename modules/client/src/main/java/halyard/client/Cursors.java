@@ -17,31 +17,20 @@ public record Cursors(long venueId, List<Shard> shards, String firstLogon, List<
     private static final String SINCE = "since:";
     private static final String UNDONE = "undone:";
 
-    /**
-     * A shard's acks after a position: those of the eras before this one, and any from before the program was told of the cut.
-     *
-     * @param toldMicros by the venue's clock, or 0 if that isn't known
-     */
-    public record Undone(int shard, long position, int era, long toldMicros) {
-        public Undone(int shard, long position, int era) {
-            this(shard, position, era, 0);
-        }
-
+    /** A shard's acks after a position, of the eras before this one. */
+    public record Undone(int shard, long position, int era) {
+        /** A fifth part is a time that release 0.4.0 wrote. */
         private static Undone parse(String word) {
             String[] parts = word.split(":", -1);
             if (parts.length != 4 && parts.length != 5) {
                 throw new IllegalArgumentException("expected undone:shard:position:era");
             }
-            return new Undone(
-                    Integer.parseInt(parts[1]),
-                    Long.parseLong(parts[2]),
-                    Integer.parseInt(parts[3]),
-                    parts.length == 5 ? Long.parseLong(parts[4]) : 0);
+            return new Undone(Integer.parseInt(parts[1]), Long.parseLong(parts[2]), Integer.parseInt(parts[3]));
         }
 
         @Override
         public String toString() {
-            return UNDONE + shard + ":" + position + ":" + era + ":" + toldMicros;
+            return UNDONE + shard + ":" + position + ":" + era;
         }
     }
 
@@ -122,10 +111,10 @@ public record Cursors(long venueId, List<Shard> shards, String firstLogon, List<
         }
     }
 
-    boolean haveUndone(int shard, long position, int era, long timeMicros) {
+    boolean haveUndone(int shard, long position, int era) {
         for (int i = 0; i < undone.size(); i++) {
             Undone acks = undone.get(i);
-            if (shard == acks.shard && position > acks.position && (era < acks.era || timeMicros < acks.toldMicros)) {
+            if (shard == acks.shard && position > acks.position && era < acks.era) {
                 return true;
             }
         }

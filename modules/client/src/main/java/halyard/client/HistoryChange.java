@@ -36,7 +36,7 @@ public record HistoryChange(List<Cut> cuts, Cursors resumeFrom) {
         }
         var resume = new Cursors.Shard(
                 cut.shard, told.resumePosition(), told.resumeReportNumber(), told.resumeEra(), cut.position);
-        var undone = new Cursors.Undone(cut.shard, cut.position, resume.era(), told.toldMicros());
+        var undone = new Cursors.Undone(cut.shard, cut.position, resume.era());
         return new HistoryChange(
                 Stream.concat(cuts.stream(), Stream.of(cut)).toList(),
                 new Cursors(

@@ -213,12 +213,7 @@ final class ReportStream {
     }
 
     private boolean isKept(Ack ack) {
-        if (start.undone().isEmpty() || ack.clientId.isEmpty()) {
-            return false;
-        }
-        // Whatever the clocks say, this client's own attempt came after the change.
-        long timeMicros = ack.request == AckDecoder.requestNullValue() ? ack.timeMicros : Long.MAX_VALUE;
-        return start.haveUndone(indexOf(ack.instrument), ack.position, Era.of(ack.epoch), timeMicros);
+        return !ack.clientId.isEmpty() && start.haveUndone(indexOf(ack.instrument), ack.position, Era.of(ack.epoch));
     }
 
     private void deliver(Shard shard, Ack whole) {

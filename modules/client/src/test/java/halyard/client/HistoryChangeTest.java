@@ -12,8 +12,6 @@ import org.junit.jupiter.api.Test;
 
 /** The session has seen 9 positions of shard 0, and has yet to hear shard 1. Era 1 voids all after position 1. */
 class HistoryChangeTest {
-    private static final long TOLD_MICROS = 500;
-
     private final Cursors before =
             new Cursors(ScriptedGateway.VENUE_ID, List.of(new Cursors.Shard(0, 0, 0, 0, 9)), "at-1");
 
@@ -30,27 +28,21 @@ class HistoryChangeTest {
         scene.run(1);
 
         assertThat(scene.kept).containsExactly("rests with 0", "trades with 1");
-        assertThat(scene.client.reportCursors().undone()).containsExactly(new Cursors.Undone(0, 1, 1, TOLD_MICROS));
+        assertThat(scene.client.reportCursors().undone()).containsExactly(new Cursors.Undone(0, 1, 1));
     }
 
     @Test
     void acksOfTheNewEraAndOfOtherShardsWereNotUndone() {
-        assertThat(resumeFrom().haveUndone(0, 2, 1, TOLD_MICROS)).isFalse();
-        assertThat(resumeFrom().haveUndone(1, 2, 0, 1)).isFalse();
-    }
-
-    @Test
-    void anAckOfTheNewEraComesAgainIfItWasHeardBeforeTheCutWasTold() {
-        assertThat(Cursors.parse(resumeFrom().toString()).haveUndone(0, 2, 1, TOLD_MICROS - 1))
-                .isTrue();
+        assertThat(resumeFrom().haveUndone(0, 2, 1)).isFalse();
+        assertThat(resumeFrom().haveUndone(1, 2, 0)).isFalse();
     }
 
     @Test
     void cursorsOfTheLastReleaseStillOweTheirKeptAcks() {
-        Cursors old = Cursors.parse("4d 0:0:0:1:1 undone:0:1:1");
+        Cursors old = Cursors.parse("4d 0:0:0:1:1 undone:0:1:1:500");
 
-        assertThat(old.haveUndone(0, 2, 0, 1)).isTrue();
-        assertThat(old.haveUndone(0, 2, 1, 1)).isFalse();
+        assertThat(old.haveUndone(0, 2, 0)).isTrue();
+        assertThat(old.haveUndone(0, 2, 1)).isFalse();
     }
 
     @Test
@@ -114,7 +106,7 @@ class HistoryChangeTest {
 
     private Cursors resumeFrom() {
         var frame = new ExpandableArrayBuffer();
-        new CutEncoder().wrap(frame, 0).toldMicros(TOLD_MICROS).position(1).resumeEra(1);
+        new CutEncoder().wrap(frame, 0).position(1).resumeEra(1);
         return new HistoryChange(List.of(), before)
                 .with(new CutDecoder().wrap(frame, 0, CutDecoder.BLOCK_LENGTH, CutDecoder.SCHEMA_VERSION))
                 .resumeFrom();

@@ -16,7 +16,6 @@ public final class Census {
     private volatile SessionRows sessions;
     private volatile long openOrders;
     private volatile long offset;
-    private volatile long booksMicros;
     private volatile int epoch;
     private volatile int featureLevel;
     private volatile boolean barsOrders;
@@ -34,7 +33,6 @@ public final class Census {
         sessions = state.books.sessionRows();
         openOrders = state.books.openOrderCount();
         barsOrders = state.books.rules().definitions().cuts().barring() != null;
-        booksMicros = state.books.nowMicros();
         epoch = state.journalEpoch;
         featureLevel = state.featureLevel();
         offset = state.journalOffset;
@@ -47,11 +45,6 @@ public final class Census {
     /** {@link #barsOrders}, when read after this, covers that era's start. */
     public int era() {
         return Era.of(epoch);
-    }
-
-    /** The time that the matched entries have brought the books to. */
-    public long booksMicros() {
-        return booksMicros;
     }
 
     public boolean barsOrders() {

@@ -220,7 +220,6 @@ public final class Replies {
             long heardNs,
             long nowNs,
             long wallMicros,
-            long booksMicros,
             String note) {
         status.wrapAndApplyHeader(claim(ReplicaStatusEncoder.BLOCK_LENGTH + note.length() * 3), 0, header)
                 .phase(phase)
@@ -236,7 +235,6 @@ public final class Replies {
                 .clockNs(nowNs)
                 .directoryVersion(state.directoryVersion)
                 .timeMicros(wallMicros)
-                .booksMicros(booksMicros)
                 .unorderedIds(state.unorderedIds)
                 .diskLookups(state.diskLookups)
                 .missedCloses(state.missedCloses)

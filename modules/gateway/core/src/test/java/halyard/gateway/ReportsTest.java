@@ -101,6 +101,25 @@ class ReportsTest {
         }
     }
 
+    /** Its client would undo such an ack with all else after the cut. */
+    @Test
+    void noAckOfANewEraComesAheadOfTheCut() {
+        venue.restElsewhere(1, "kept", 500);
+        long kept = venue.shard.position;
+        venue.shard.epoch = Era.firstEpochAfter(venue.shard.epoch);
+        venue.shard.lead(Site.NORTH);
+        venue.restElsewhere(1, "later", 500);
+        venue.restartGateway();
+        venue.run(100);
+        venue.shard.replicas.forEach(replica -> replica.failures = 3); // The cursor's check takes a while.
+        RawClient client = venue.logOn(1, new Cursor(0, kept + 5, 0, 0, kept + 5));
+
+        client.submit(TestVenue.sell("new", 1, 100));
+        venue.run(1000);
+
+        assertThat(client.answers).containsExactly("unknown 1", "cut", "close BAD_CURSOR");
+    }
+
     @Test
     void aCursorThatNoReplicaReachesIsRefused() {
         RawClient trader = venue.logOn(1, new Cursor(0, 500, 0));

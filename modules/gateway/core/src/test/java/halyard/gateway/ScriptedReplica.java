@@ -341,7 +341,6 @@ final class ScriptedReplica implements Duty {
                     .directoryVersion(
                             shard.books.rules().definitions().directory().version())
                     .timeMicros(loop.wallMicros())
-                    .booksMicros(shard.lastStampMicros)
                     .trailsWholeFrom(1)
                     .lacksIndex(lacksIndex ? Bool.YES : Bool.NO)
                     .note("")

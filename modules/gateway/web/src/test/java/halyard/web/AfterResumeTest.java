@@ -50,7 +50,6 @@ class AfterResumeTest extends VenueTest {
 
     @Test
     void soIsAWebSocketsCursor() {
-        long before = timeOfAnOrder("before");
         Stream stream = north.stream("'session':7,'cursors':[{'shard':0,'position':'1','seen':'99999'}]");
         JsonNode message = stream.next();
         while (!message.get("type").asText().equals("close")) {
@@ -59,11 +58,6 @@ class AfterResumeTest extends VenueTest {
 
         assertThat(message.at("/cuts/0/resume_position").asText()).isEqualTo("1");
         assertThat(message.at("/cuts/0/resume_era").asInt()).isEqualTo(1);
-        assertThat(message.at("/cuts/0/told_micros").asLong()).isBetween(before + 1, timeOfAnOrder("after"));
-    }
-
-    private long timeOfAnOrder(String id) {
-        return north.place(101, "I5", id, "buy", "1", "1").get("time_micros").asLong();
     }
 
     @Test

@@ -129,9 +129,7 @@ public final class InboundLink implements LinkHandler {
         }
         Phase shown = diskIsStuck && phase == Phase.BACKUP ? Phase.STUCK : phase;
         long micros = desk.replication.clock().microsAt(nowNs);
-        long booksMicros = desk.census.booksMicros();
-        replies.status(
-                shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, booksMicros, note);
+        replies.status(shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, note);
     }
 
     void flush() {

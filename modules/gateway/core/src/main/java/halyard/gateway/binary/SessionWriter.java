@@ -139,7 +139,7 @@ final class SessionWriter {
                 .resumePosition(resume.position())
                 .resumeReportNumber(resume.reportNumber())
                 .resumeEra(resume.era())
-                .toldMicros(rewind.toldMicros())
+                .toldMicros(0)
                 .limit());
     }
 

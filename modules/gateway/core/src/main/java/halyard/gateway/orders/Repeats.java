@@ -116,6 +116,10 @@ final class Repeats {
                     (attempt.action.isQuote() ? "an order or amendment" : "a quote") + " has had this ID");
             return;
         }
+        if (reports.mayBeCutBefore(group.first().epoch)) {
+            sender.unknown(attempt.request); // Or it would undo this ack too, which stands.
+            return;
+        }
         group.request = attempt.request;
         Firm firm = firms.computeIfAbsent(sender.firmId(), (int absent) -> new Firm());
         int fills = group.laterEvents();

@@ -80,6 +80,7 @@ public final class CursorCheck {
             return;
         }
         reader.seen = cursor.seen();
+        reader.era = cursor.seen() > 0 ? cursor.era() : reader.era;
         var claim = new Claim(reader, cursor);
         reader.claim = cursor.reportNumber() > 0 ? claim : null;
         if (reader.claim != null || cursor.seen() > Math.max(0, streams.position())) {
@@ -150,7 +151,7 @@ public final class CursorCheck {
             return refuse(
                     reader,
                     "covers actions that were lost when an operator resumed the shard, or may have been"
-                            + Rewind.of(cursor, cuts.soFar(), 0)
+                            + Rewind.of(cursor, cuts.soFar())
                                     .map(Rewind::inWords)
                                     .orElse(""));
         }
@@ -171,6 +172,7 @@ public final class CursorCheck {
     private void start(Reader reader) {
         if (reader.doubted) {
             reader.doubted = false;
+            reader.era = replicas.era();
             streams.add(reader);
         }
     }

@@ -6,6 +6,7 @@ import halyard.gateway.base.Caller;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.Position;
 import halyard.gateway.uplink.GroupReader;
+import halyard.orders.Era;
 import halyard.orders.SessionRecord;
 import halyard.orders.StatusChange;
 import halyard.shardprotocol.Topic;
@@ -60,6 +61,9 @@ public final class Reader {
 
     /** How far its cursor claims to have seen. Until the live stream is there too, the cursor may yet be refused. */
     long seen;
+
+    /** The latest that its cursor is known to hold in. */
+    int era = Integer.MAX_VALUE;
 
     /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
     boolean isCopy;
@@ -192,6 +196,11 @@ public final class Reader {
 
     public Place place() {
         return Objects.requireNonNull(place);
+    }
+
+    /** Whether its client may yet be told to undo the positions that this epoch has given out again. */
+    public boolean mayBeCutBefore(int epoch) {
+        return Era.of(epoch) > era;
     }
 
     boolean lacks(long position, long blockOffset) {

@@ -9,19 +9,18 @@ import java.util.Optional;
  * @param position what it was told of later ones is void
  * @param timeMicros of the last entry that was kept, or 0 if that isn't known
  * @param resume gives all that it lacks of the history that stands, and nothing twice
- * @param toldMicros the shard's entries with an earlier stamp were sequenced before now
  */
-public record Rewind(long position, long timeMicros, Cursor resume, long toldMicros) {
+public record Rewind(long position, long timeMicros, Cursor resume) {
 
     /** Empty unless a known cut affects the cursor. */
-    public static Optional<Rewind> of(Cursor cursor, HistoryCuts cuts, long toldMicros) {
+    public static Optional<Rewind> of(Cursor cursor, HistoryCuts cuts) {
         if (!cuts.reachBackTo(cursor.era())) {
             return Optional.empty();
         }
         return cuts.deepestAfter(cursor.era())
                 .map(cut -> cuts.skips(cursor.era())
-                        ? to(0, 0, cursor, cuts, toldMicros)
-                        : to(cut.position(), cut.keptMicros(), cursor, cuts, toldMicros))
+                        ? to(0, 0, cursor, cuts)
+                        : to(cut.position(), cut.keptMicros(), cursor, cuts))
                 .filter(rewind -> rewind.position < cursor.seen());
     }
 
@@ -32,12 +31,11 @@ public record Rewind(long position, long timeMicros, Cursor resume, long toldMic
     }
 
     /** A cursor's number covers reports of its next position, so it holds only if that one stands. */
-    private static Rewind to(long position, long timeMicros, Cursor from, HistoryCuts cuts, long toldMicros) {
+    private static Rewind to(long position, long timeMicros, Cursor from, HistoryCuts cuts) {
         long number = from.position() < position ? from.reportNumber() : 0;
         return new Rewind(
                 position,
                 timeMicros,
-                new Cursor(from.shard(), Math.min(from.position(), position), number, cuts.latestEra(), position),
-                toldMicros);
+                new Cursor(from.shard(), Math.min(from.position(), position), number, cuts.latestEra(), position));
     }
 }

@@ -98,7 +98,7 @@ public final class Starts {
             return false;
         }
         var cursor = new Cursor(replicas.shard, origin.position(), 0, origin.era(), origin.position());
-        onFound(reader, Rewind.of(cursor, cuts.soFar(), 0).map(Rewind::position).orElse(origin.position()));
+        onFound(reader, Rewind.of(cursor, cuts.soFar()).map(Rewind::position).orElse(origin.position()));
         return true;
     }
 

@@ -75,8 +75,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     private final Ranks ranks;
 
     private final EventBlock blocks = new EventBlock();
-    /** Of the latest entry that this gateway knows of. */
-    private long lastStampMicros;
 
     private int era;
     private long trailsWholeFrom = Long.MAX_VALUE;
@@ -174,9 +172,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         if (!streams.isStarted() && replica.isServing()) {
             reports.start(replica.position, replica.historyOffset);
         }
-        if (replica.isServing() && replica.position >= streams.position()) {
-            lastStampMicros = replica.booksMicros;
-        }
         if (replica.isServing() && Era.of(replica.epoch) == era) {
             trailsWholeFrom = Math.min(trailsWholeFrom, replica.trailsWholeFrom);
         }
@@ -218,7 +213,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             }
             streams.onLiveBlock(buffer, block);
             if (block + EventBlock.length(buffer, block) == end) {
-                lastStampMicros = EventBlock.timeMicros(buffer, block);
                 long ageMicros = context.loop().wallMicros() - EventBlock.timeMicros(buffer, block);
                 context.loop()
                         .time(AckStage.STAMP_TO_GATEWAY, from == replicas.primary(), ageMicros * 1000, end - start);
@@ -293,7 +287,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
 
     /** Empty unless a cut that is known affects the cursor. */
     Optional<Rewind> rewindOf(Cursor cursor) {
-        return Rewind.of(cursor, reports.cursors.cuts.soFar(), lastStampMicros + 1);
+        return Rewind.of(cursor, reports.cursors.cuts.soFar());
     }
 
     /** The time of day by which to judge expiries, so that one gateway's wrong clock changes no answer. */

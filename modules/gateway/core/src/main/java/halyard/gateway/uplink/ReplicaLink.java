@@ -21,7 +21,6 @@ public final class ReplicaLink {
     public int epoch;
     public long position;
     public long historyOffset;
-    public long booksMicros;
 
     public long trailsWholeFrom;
 
@@ -115,7 +114,6 @@ public final class ReplicaLink {
         epoch = status.epoch();
         position = status.position();
         historyOffset = status.historyOffset();
-        booksMicros = status.booksMicros();
         trailsWholeFrom = status.trailsWholeFrom();
         statusNs = clock.nowNs();
         isUnheard = status.silenceNs() > 2 * socket.pingIntervalNs;

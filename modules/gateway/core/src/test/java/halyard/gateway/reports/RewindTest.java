@@ -19,18 +19,18 @@ class RewindTest {
 
     @Test
     void aCursorGoesBackToBeforeTheDoubtOfTheCutThatEndedItsEra() {
-        assertThat(rewind(150, 0, 151)).contains(new Rewind(90, 7, new Cursor(0, 90, 0, 3, 90), 0));
-        assertThat(rewind(200, 2, 201)).contains(new Rewind(200, 8, new Cursor(0, 200, 0, 3, 200), 0));
+        assertThat(rewind(150, 0, 151)).contains(new Rewind(90, 7, new Cursor(0, 90, 0, 3, 90)));
+        assertThat(rewind(200, 2, 201)).contains(new Rewind(200, 8, new Cursor(0, 200, 0, 3, 200)));
     }
 
     @Test
     void oneThatSawOnlyARepeatPastTheCutKeepsItsPlace() {
-        assertThat(rewind(50, 0, 95)).contains(new Rewind(90, 7, new Cursor(0, 50, 5, 3, 90), 0));
+        assertThat(rewind(50, 0, 95)).contains(new Rewind(90, 7, new Cursor(0, 50, 5, 3, 90)));
     }
 
     @Test
     void oneOfAnEraThatIsLostWholeStartsAgain() {
-        assertThat(rewind(50, 1, 50)).contains(new Rewind(0, 0, new Cursor(0, 0, 0, 3, 0), 0));
+        assertThat(rewind(50, 1, 50)).contains(new Rewind(0, 0, new Cursor(0, 0, 0, 3, 0)));
     }
 
     @Test
@@ -40,6 +40,6 @@ class RewindTest {
     }
 
     private Optional<Rewind> rewind(long position, int era, long seen) {
-        return Rewind.of(new Cursor(0, position, 5, era, seen), journal.cuts(), 0);
+        return Rewind.of(new Cursor(0, position, 5, era, seen), journal.cuts());
     }
 }

@@ -25,7 +25,7 @@ public final class Cuts {
                     .wide("resume_position", rewind.resume().position())
                     .wide("resume_report_number", rewind.resume().reportNumber())
                     .integer("resume_era", rewind.resume().era())
-                    .wide("told_micros", rewind.toldMicros())
+                    .wide("told_micros", 0)
                     .end();
         }
         return out.end();
