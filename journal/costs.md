@@ -17,8 +17,8 @@ The older benchmarks each time one class of one build, by the wall clock. `Gatew
 
 The engine's stages come from the hot shard alone, with 600 instruments. The gateway's come from a second venue of four shards, on another thread.
 
-`rig/Nodes` is the only class that knows how nodes start, and what their threads are called. A baseline uses its own `rig` package if it has one. 0.4.0 has none, so it borrows today's, and CI runs against it to show that this still links.
-If those entry points must change, 0.4.0 needs a copy of that one class. A baseline of the commit that added this page would also do, since it costs what 0.4.0 does.
+`rig/Nodes` is the only class that knows how nodes start, and what their threads are called. A baseline uses its own `rig` package if it has one. 0.4.0 has none, so it borrows today's, but for `Nodes`.
+It first shared that too, until the engine's entry points changed. Its own copy is a resource, `release/Nodes.java`, which is compiled against its jars at each run. CI runs against it to show that this still links.
 
 ## What was tried
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Some version of Halyard's classes. Each {@link Rig} loads them afresh, so no two share compiled code. */
@@ -25,20 +26,20 @@ public record Build(String name, List<Path> classPath) {
         return new Build("this build", Arrays.stream(entries).map(Path::of).toList());
     }
 
-    /** A build uses its own {@code rig} package, or this one's if it has none. */
+    /** A build uses its own {@code rig} package. The release has none, so it gets this one's with its own {@link ReleaseNodes}. */
     public static Build ofJars(String name, Path lib) throws IOException {
+        List<Path> classPath;
         try (Stream<Path> files = Files.list(lib)) {
-            Stream<Path> jars =
-                    files.filter(file -> file.toString().endsWith(".jar")).sorted();
-            String rigs = OneCoreVenue.class
-                    .getProtectionDomain()
-                    .getCodeSource()
-                    .getLocation()
-                    .toString();
-            return new Build(
-                    name,
-                    Stream.concat(jars, Stream.of(Path.of(URI.create(rigs)))).toList());
+            classPath = files.filter(file -> file.toString().endsWith(".jar"))
+                    .sorted()
+                    .collect(Collectors.toCollection(ArrayList::new));
         }
+        if (classPath.stream().noneMatch(jar -> jar.getFileName().toString().startsWith("halyard-costs"))) {
+            URL rigs = OneCoreVenue.class.getProtectionDomain().getCodeSource().getLocation();
+            classPath.add(Path.of(URI.create(rigs.toString())));
+            classPath.add(0, ReleaseNodes.compile(classPath));
+        }
+        return new Build(name, List.copyOf(classPath));
     }
 
     Rig start(Rig.Plan plan) {
