@@ -10,6 +10,8 @@ public enum Stage {
     TURN(260.0 / 723, Slice.LONE_ACTIONS),
     SEQUENCER(400.0 / 682, Slice.ENGINE_BATCHES),
     STANDBY(100.0 / 157, Slice.ENGINE_BATCHES),
+    /** All the turns that a lone action takes on the near sites' sequencer threads, whose other shards are idle. */
+    CREWS(0.64, Slice.LONE_ACTIONS),
     MATCHER(500.0 / 781, Slice.ENGINE_BATCHES),
     /** Its budget is a share of what a new action costs the same threads of the same build. */
     REPEAT(1, Slice.REPEATS),
@@ -30,6 +32,7 @@ public enum Stage {
             case GATEWAY, TURN -> List.of(Part.GATEWAYS);
             case SEQUENCER -> List.of(Part.SEQUENCER);
             case STANDBY -> List.of(Part.STANDBY);
+            case CREWS -> List.of(Part.SEQUENCER, Part.STANDBY);
             case MATCHER -> List.of(Part.MATCHER);
             case REPEAT -> List.of(Part.SEQUENCER, Part.MATCHER);
             case INDEXER -> List.of(Part.INDEXER);

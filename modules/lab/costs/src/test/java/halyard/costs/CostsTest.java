@@ -34,6 +34,7 @@ class CostsTest {
                         "turn",
                         "sequencer",
                         "standby",
+                        "crews",
                         "matcher",
                         "repeat",
                         "indexer",
