@@ -66,6 +66,7 @@ public final class Admission implements MatcherView.Answers {
     void offer(Attempt[] group, int count, long nowNs) {
         sequencer.readClock();
         if (sequencer.isReady()) {
+            room.work().prepare(group, count);
             ids.prepare(group, count);
         }
         for (int i = 0; i < count; i++) {

@@ -16,7 +16,10 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and checks a frame's attempts in small groups, so that their ID lookups share their cache misses. */
+/**
+ * Reads and checks attempts, and admits them in small groups, so that their ID lookups share their cache misses. Most frames have
+ * only a few, so a group is of any of a turn's frames. It must be admitted before any other request is read.
+ */
 public final class Arrivals {
     /** The longest that anything but a cancel may have been held up on its way. */
     private static final long MAX_AGE_NS = 1_000_000_000;
@@ -28,6 +31,9 @@ public final class Arrivals {
     private final Attempt[] group = new Attempt[KnownIds.GROUP];
     private final SubmitEntry entry = new SubmitEntry();
     private int count;
+
+    /** How many were there before the read that is under way. */
+    private int countBeforeRead;
 
     // Of the frame being read.
     private @Nullable RelayedLink from;
@@ -74,6 +80,7 @@ public final class Arrivals {
             requireValid(action);
             attempt.expiresNs =
                     action.kind == ActionKind.CANCEL ? Long.MAX_VALUE : arrivedNs + Math.min(MAX_AGE_NS, entry.lifeNs);
+            expireIfAccessIsInDoubt(attempt);
 
             attempt.generation = generationOf(action, entry.generation);
             attempt.keepsGuard = entry.keepsGuard;
@@ -106,24 +113,37 @@ public final class Arrivals {
         }
         attempt.convoy = SessionKey.number(session) == 0 ? null : attempt.from.convoys.get(session);
         attempt.expiresNs = arrivedNs + MAX_AGE_NS; // A late one would cover orders that came after it.
+        expireIfAccessIsInDoubt(attempt);
     }
 
     /** Passes on what has been read. */
-    void admit(long nowNs) {
-        for (int i = 0; i < count; i++) {
-            if (!knowsAccessOf.test(SessionKey.firm(group[i].action.session))) {
-                group[i].expiresNs = nowNs; // Its key may have been revoked.
-            }
-        }
+    public void admit(long nowNs) {
         if (count > 0) {
             admission.offer(group, count, nowNs);
             count = 0;
+            countBeforeRead = 0;
+            pulse.onProgress();
         }
-        pulse.onProgress();
     }
 
+    /** Call it after each read. */
+    void admitIfFull(long nowNs) {
+        if (count == group.length) {
+            admit(nowNs);
+        }
+        countBeforeRead = count;
+    }
+
+    /** Forgets what the last read added. */
     void discard() {
-        count = 0;
+        count = countBeforeRead;
+    }
+
+    /** Its key may have been revoked. */
+    private void expireIfAccessIsInDoubt(Attempt attempt) {
+        if (!knowsAccessOf.test(SessionKey.firm(attempt.action.session))) {
+            attempt.expiresNs = Long.MIN_VALUE;
+        }
     }
 
     private Attempt next(long number, boolean resubmission, int graceMs) {

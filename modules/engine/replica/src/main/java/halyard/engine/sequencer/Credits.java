@@ -27,14 +27,21 @@ public final class Credits {
         private final long[] taken = new long[2];
         private final long[] released = new long[2];
         private boolean changed;
+        private boolean isListed;
 
         private Account(Replies replies) {
             this.replies = replies;
         }
 
         void take(boolean urgent) {
-            taken[urgent ? URGENT : ORDERS]++;
+            int kind = urgent ? URGENT : ORDERS;
+            taken[kind]++;
             owed++;
+            mayOweAStep |= owed(kind) >= step;
+            if (!isListed) { // Most links never carry an attempt.
+                isListed = true;
+                accounts.add(this);
+            }
         }
 
         void close() {
@@ -51,6 +58,7 @@ public final class Credits {
     private final List<Account> accounts = new ArrayList<>();
     private final int[] turns = new int[2];
     private long owed;
+    private boolean mayOweAStep;
     private int urgentInARow;
 
     /** Credit goes back {@code step} attempts at a time. */
@@ -59,8 +67,7 @@ public final class Credits {
     }
 
     Account open(Replies replies) {
-        accounts.add(new Account(replies));
-        return accounts.get(accounts.size() - 1);
+        return new Account(replies);
     }
 
     /** The attempts that a replica must still hold against its gateways. */
@@ -73,7 +80,11 @@ public final class Credits {
     void release(long backlog, boolean withRemainders) {
         int least = withRemainders ? 1 : step;
         boolean any = false;
-        while (owed - backlog >= least && releaseOneStep(least, Math.min(step, owed - backlog))) {
+        while ((mayOweAStep || withRemainders) && owed - backlog >= least) {
+            if (!releaseOneStep(least, Math.min(step, owed - backlog))) {
+                mayOweAStep = false;
+                break;
+            }
             any = true;
         }
         for (int i = 0; any && i < accounts.size(); i++) {

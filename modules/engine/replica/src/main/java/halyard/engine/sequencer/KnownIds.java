@@ -23,8 +23,9 @@ public final class KnownIds {
 
     private final SequencedIds latest;
     private final History history;
-    private final long[] ownHashes = new long[GROUP];
-    private final long[] refHashes = new long[GROUP];
+    /** Of a group's own IDs, and of those that its cancels name. */
+    private final long[] hashes = new long[2 * GROUP];
+
     private final long[] screenHashes = new long[GROUP];
     private final int[] screenAccounts = new int[GROUP];
     private final int[] screened = new int[GROUP];
@@ -89,19 +90,18 @@ public final class KnownIds {
 
     /** Must precede all else that is asked of these attempts. Their cache misses overlap. */
     void prepare(Attempt[] group, int count) {
-        int cancels = 0;
+        int hashCount = 0;
         for (int i = 0; i < count; i++) {
             Attempt attempt = group[i];
             Action action = attempt.action;
             attempt.ownHash = latest.hash(action, action.clientId);
             attempt.refHash = action.kind == ActionKind.CANCEL ? latest.hash(action, action.refId) : attempt.ownHash;
             attempt.refInHistory = IdState.PENDING;
-            ownHashes[i] = attempt.ownHash;
-            refHashes[cancels] = attempt.refHash;
-            cancels += action.kind == ActionKind.CANCEL ? 1 : 0;
+            hashes[hashCount++] = attempt.ownHash;
+            hashes[hashCount] = attempt.refHash;
+            hashCount += action.kind == ActionKind.CANCEL ? 1 : 0;
         }
-        loaded += latest.warm(ownHashes, count, refHashes, cancels);
-        while (!screenOwnIds(group, count)) {
+        while (!screenOwnIds(group, count, hashCount)) {
             Thread.onSpinWait();
         }
     }
@@ -210,7 +210,7 @@ public final class KnownIds {
     }
 
     /** Returns false if the screen changed meanwhile. The history's recent part is skipped while all of it is here. */
-    private boolean screenOwnIds(Attempt[] group, int count) {
+    private boolean screenOwnIds(Attempt[] group, int count, int hashCount) {
         IdScreen screen = history.screen();
         long screenedUpTo = numberBefore(screen.recentFrom());
         boolean withRecent = screenedUpTo < latest.next() + GROUP * SequencedIds.PLACES_AN_ACTION - latest.capacity();
@@ -226,11 +226,16 @@ public final class KnownIds {
                 screened[doubts++] = i;
             }
         }
-        loaded += screen.warm(screenHashes, screenAccounts, doubts, withRecent);
+        loaded += latest.warmLines(hashes, hashCount)
+                + screen.warm(screenHashes, screenAccounts, doubts, withRecent)
+                + latest.warmPlaces(hashes, hashCount);
         for (int i = 0; i < doubts; i++) {
             Attempt attempt = group[screened[i]];
             Action action = attempt.action;
-            if (screen.mayHold(screenHashes[i], action.account, action.instrument, action.clientId, withRecent)) {
+            if (isAmongLatest(attempt)) {
+                attempt.ownInHistory = IdState.PENDING; // A repeat would pass every part of the screen.
+            } else if (screen.mayHold(
+                    screenHashes[i], action.account, action.instrument, action.clientId, withRecent)) {
                 attempt.ownInHistory = IdState.PENDING;
             }
         }

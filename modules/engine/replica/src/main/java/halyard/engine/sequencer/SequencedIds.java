@@ -120,18 +120,21 @@ public final class SequencedIds {
         return id.quickHash(seed, scope.account, scope.instrument);
     }
 
-    /** Loads the lines of IDs that are likely to be new, and the lines and places of those that are not. The result means nothing, but must be kept. */
-    long warm(long[] newHashes, int newCount, long[] knownHashes, int knownCount) {
+    /** Loads the lines of some IDs. The result means nothing, but must be kept. */
+    long warmLines(long[] hashes, int count) {
         long sum = 0;
-        for (int i = 0; i < knownCount; i++) {
-            sum += UnsafeApi.getLong(lineAt((int) knownHashes[i]));
+        for (int i = 0; i < count; i++) {
+            sum += UnsafeApi.getLong(lineAt((int) hashes[i]));
         }
-        for (int i = 0; i < newCount; i++) {
-            sum += UnsafeApi.getLong(lineAt((int) newHashes[i]));
-        }
-        for (int i = 0; i < knownCount; i++) {
-            long line = lineAt((int) knownHashes[i]);
-            int slot = Integer.numberOfTrailingZeros(slotsTagged(line, knownHashes[i]) | 1 << SLOTS);
+        return sum;
+    }
+
+    /** The same for the places of those that are here, which their lines name. */
+    long warmPlaces(long[] hashes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            long line = lineAt((int) hashes[i]);
+            int slot = Integer.numberOfTrailingZeros(slotsTagged(line, hashes[i]) | 1 << SLOTS);
             sum += UnsafeApi.getLong(placeAt(numberIn(line, slot)));
         }
         return sum;

@@ -1,6 +1,7 @@
 package halyard.engine.sequencer;
 
 import halyard.book.BookWeight;
+import halyard.book.BookWeights;
 import halyard.engine.Census;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -11,17 +12,13 @@ import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
-import java.util.Arrays;
-import org.agrona.BitUtil;
 import org.agrona.collections.Int2IntCounterMap;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * On the primary: bounds the work that is journaled but not yet matched, since a cancel waits for all of it. Each order is charged the
  * most that it could set off in its book. Charges are kept in two rounds, and the older is dropped once the matcher has passed it.
- *
- * <p>In a plain book only an order that meets what rests there is charged. Unmatched orders there are left out, since each can be
- * used up only once, and their number has a bound of its own.
+ * Most books need only {@link PlainCharges}.
  */
 final class WorkRoom {
     /** In fills, which take a matcher about a microsecond each. Below this, an order of any weight may go. */
@@ -38,7 +35,6 @@ final class WorkRoom {
         /** Only what was sent while the book was not plain. */
         final BookWeight mayRest = new BookWeight();
 
-        boolean isSummed;
         boolean hasHeavyTerms;
         long round;
         double quantity;
@@ -51,8 +47,7 @@ final class WorkRoom {
     }
 
     private static final class Round {
-        @Nullable
-        Sent[] byInstrument = {};
+        final Int2ObjectHashMap<Sent> byInstrument = new Int2ObjectHashMap<>();
 
         final Int2IntCounterMap sharesUsed = new Int2IntCounterMap(0);
         long number;
@@ -61,20 +56,15 @@ final class WorkRoom {
         boolean hasHeavyTerms;
 
         boolean hasHeavyTermsFor(int instrument) {
-            return hasHeavyTerms && sentTo(instrument).hasHeavyTerms;
+            Sent sent = hasHeavyTerms ? byInstrument.get(instrument) : null;
+            return sent != null && sent.round == number && sent.hasHeavyTerms;
         }
 
         Sent sentTo(int instrument) {
-            Sent sent = instrument < byInstrument.length ? byInstrument[instrument] : null;
-            if (sent == null) {
-                sent = add(instrument);
-            }
+            Sent sent = byInstrument.computeIfAbsent(instrument, (int unused) -> new Sent());
             if (sent.round != number) {
                 sent.round = number;
-                if (sent.isSummed) {
-                    sent.mayRest.clear();
-                }
-                sent.isSummed = false;
+                sent.mayRest.clear();
                 sent.hasHeavyTerms = false;
                 sent.quantity = 0;
                 sent.cuts = 0;
@@ -82,15 +72,6 @@ final class WorkRoom {
                 sent.reachesStops = false;
                 sent.charged = 0;
             }
-            return sent;
-        }
-
-        private Sent add(int instrument) {
-            if (instrument >= byInstrument.length) {
-                byInstrument = Arrays.copyOf(byInstrument, BitUtil.findNextPositivePowerOfTwo(instrument + 1));
-            }
-            var sent = new Sent();
-            byInstrument[instrument] = sent;
             return sent;
         }
 
@@ -106,6 +87,7 @@ final class WorkRoom {
     }
 
     private final Census census;
+    private final PlainCharges plain = new PlainCharges();
     private final OrderTerms supposed = new OrderTerms();
     private Round beforeMark = new Round();
     private Round sinceMark = new Round();
@@ -120,6 +102,9 @@ final class WorkRoom {
     private long cuts;
     private boolean reachesStops;
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
+
     WorkRoom(Census census) {
         this.census = census;
     }
@@ -127,6 +112,7 @@ final class WorkRoom {
     void restart(long journalEnd) {
         beforeMark.clear();
         sinceMark.clear();
+        plain.beginRound();
         mark = journalEnd;
     }
 
@@ -138,12 +124,23 @@ final class WorkRoom {
             emptied.clear();
             beforeMark = sinceMark;
             sinceMark = emptied;
+            plain.beginRound();
             mark = journalEnd;
         }
     }
 
     void setClock(long wallMicros) {
         nowMicros = wallMicros;
+    }
+
+    /** Loads the weights of these attempts' books, so that the cache misses overlap. */
+    void prepare(Attempt[] group, int count) {
+        BookWeights weights = census.weights();
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += weights.of(group[i].action.instrument).warm();
+        }
+        loaded = sum;
     }
 
     boolean hasRoomFor(Action action) {
@@ -154,20 +151,19 @@ final class WorkRoom {
         int firms = Math.max(beforeMark.sharesUsed.size(), sinceMark.sharesUsed.size());
         long used = (long) beforeMark.sharesUsed.get(firm) + sinceMark.sharesUsed.get(firm);
         long left = Math.min(LARGEST_SHARE, 2 * BUDGET / (firms + 1)) - used;
-        return chargeFor(action, weigh(action.instrument)) <= Math.max(0, left);
+        BookWeight resting = census.weights().of(action.instrument);
+        long charge = isPlain(action, resting)
+                ? plain.chargeFor(action, resting, false)
+                : chargeFor(action, weigh(action.instrument));
+        return charge <= Math.max(0, left);
     }
 
     void count(Action action) {
         BookWeight resting = census.weights().of(action.instrument);
-        if (!isPlain(action, resting)) {
+        if (isPlain(action, resting)) {
+            charge(action, plain.chargeFor(action, resting, true));
+        } else {
             countAmongTerms(action, resting);
-        } else if (action.hasPrice()) {
-            long lots = lotsThatMeet(action, resting);
-            if (lots > 0) {
-                Sent sent = sinceMark.sentTo(action.instrument);
-                sent.quantity += (double) lots;
-                charge(action, sent, Math.max(0, resting.workOf(sent.quantity, 0, false) - sent.charged));
-            }
         }
     }
 
@@ -178,23 +174,15 @@ final class WorkRoom {
                 && !beforeMark.hasHeavyTermsFor(action.instrument);
     }
 
-    private static long lotsThatMeet(Action action, BookWeight book) {
-        if (action.kind == ActionKind.REPLACE) {
-            return book.isMetBy(Side.BUY, action.price) || book.isMetBy(Side.SELL, action.price) ? action.quantity : 0;
-        }
-        long lots = book.isMetBy(action.side, action.price) ? action.quantity : 0;
-        boolean offerMeets = action.isQuote() && book.isMetBy(Side.SELL, action.terms().offerPrice);
-        return offerMeets ? lots + action.terms().offerQuantity : lots;
-    }
-
     private void countAmongTerms(Action action, BookWeight resting) {
         Sent sent = weigh(action.instrument);
         if (!setsOffNothing(action)) {
-            charge(action, sent, chargeFor(action, sent));
+            long charge = chargeFor(action, sent);
+            charge(action, charge);
+            sent.charged += charge;
             sent.quantity = quantity;
             sent.cuts = cuts;
             sent.reachesStops = reachesStops;
-            sent.isSummed = true;
             addWhatMayRest(action, sent.mayRest);
         }
         if (BookWeight.areHeavy(action.terms())) {
@@ -210,12 +198,11 @@ final class WorkRoom {
         }
     }
 
-    private void charge(Action action, Sent sent, long charge) {
+    private void charge(Action action, long charge) {
         if (charge > 0 && !isWithinBudget()) {
             sinceMark.sharesUsed.addAndGet(SessionKey.firm(action.session), (int) Math.min(charge, LARGEST_SHARE));
         }
         sinceMark.work += charge;
-        sent.charged += charge;
     }
 
     /** It doesn't depend on the firms' work, so that they can't put off an operator's command. */
