@@ -101,6 +101,22 @@ class ReportsTest {
         }
     }
 
+    @Test
+    void aRepeatThatIsAheadOfTheStreamGivesNoProgramItsSuccessorsAck() {
+        RawClient client = venue.logOn(1);
+        venue.run(20);
+        for (ScriptedReplica replica : venue.shard.replicas) {
+            replica.holdingEvents = true;
+            replica.holder = 1L << 60;
+        }
+        venue.restElsewhere(1, "both-", 1);
+
+        client.submit(TestVenue.sell("both-1", 1, 100));
+        venue.run(20);
+
+        assertThat(client.answers).containsExactly("close SUPERSEDED");
+    }
+
     /** Its client would undo such an ack with all else after the cut. */
     @Test
     void noAckOfANewEraComesAheadOfTheCut() {

@@ -134,6 +134,8 @@ final class ScriptedReplica implements Duty {
     int sessionQueries;
     /** It matches, and sends no events. */
     boolean holdingEvents;
+    /** The generation that its repeats name. */
+    long holder;
     /** It gives no credit back by itself. */
     boolean withholding;
 
@@ -412,7 +414,7 @@ final class ScriptedReplica implements Duty {
                             .position(group.position())
                             .epoch(group.epoch())
                             .timeMicros(group.timeMicros())
-                            .holder(0)
+                            .holder(holder)
                             .putEvents(part, 0, part.length)
                             .limit());
                 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing counts as received that the session's present client didn't get. */
 class ReceiptsTest extends SharedVenue {
@@ -227,6 +228,29 @@ class ReceiptsTest extends SharedVenue {
         client.logOut();
 
         requireFillAtNextLogon(session, "HALYARD");
+    }
+
+    /** The Reject died with its gateway, and the engine sends it again as it is asked to. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatAnEarlierConnectionHadConfirmed(boolean saysExpected) {
+        Confirmed fill = confirmAFill();
+        long lost = fill.client.number;
+
+        var resender = new RawClient(venue().address(SOUTH), fill.client.session);
+        try (resender) {
+            resender.number = lost + 1;
+            Received answer = resender.logOn(ACME_KEY, saysExpected ? "789=999" : "20037=Y");
+            resender.number = Long.parseLong(
+                    saysExpected ? answer.get(789) : skipTo(resender, 35, "2").get(7));
+            resender.send("35=4|43=Y|123=Y|36=" + lost);
+            resender.number = lost;
+            resender.send("35=j|43=Y|372=8|380=5|45=" + fill.number);
+            resender.number++;
+            skipTo(resender, 35, "5").says("log on again");
+        }
+
+        requireFillAtNextLogon(resender.session, "HALYARD");
     }
 
     @Test

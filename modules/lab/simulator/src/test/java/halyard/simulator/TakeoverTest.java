@@ -9,6 +9,7 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
 import halyard.orders.Era;
 import halyard.orders.Side;
 import halyard.orders.Site;
@@ -17,6 +18,8 @@ import halyard.runtime.DiskFile;
 import halyard.shardprotocol.sbe.Phase;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -198,20 +201,16 @@ final class TakeoverTest extends Scenario {
     @Test
     void aTailThatWasCutDoesNotComeBackAfterACrash() {
         isolate(north);
-        for (int i = 0; i < 4; i++) {
+        var northsEnds = new TreeSet<Long>();
+        for (int i = 0; i < 8; i++) {
             send(north, 1);
             world.runFor(2 * MS);
+            northsEnds.add(journal(north).end());
         }
         runUntil("South's takeover", SECOND, () -> south.isIn(Phase.PRIMARY));
         FakeDisk beforeTheCut = north.disk.copy();
-        world.runFor(MS);
-        // With the start record, these two end just where North's third order begins.
-        send(south, 1);
-        Action shorter = order();
-        shorter.clientId.setText("eleven-long");
-        clientAt(south).submit(shorter, false);
         world.runFor(100 * MS);
-        long end = journal(south).end();
+        long end = extendSouthsJournalToOneOf(northsEnds.headSet(northsEnds.last()));
         join(north, south);
         runUntil(
                 "the cut",
@@ -230,6 +229,27 @@ final class TakeoverTest extends Scenario {
         });
 
         assertThat(journal(north).end()).isEqualTo(end);
+    }
+
+    /** By orders whose IDs are as long as that takes. */
+    private long extendSouthsJournalToOneOf(Set<Long> ends) {
+        long before = journal(south).end();
+        long lengthWithoutId = endAfterAnOrderInSouth("a") - before - 1;
+        for (char letter = 'b'; !ends.contains(journal(south).end()); letter++) {
+            long endWithoutId = journal(south).end() + lengthWithoutId;
+            long gap =
+                    ends.stream().filter(end -> end > endWithoutId).findFirst().orElseThrow() - endWithoutId;
+            endAfterAnOrderInSouth(String.valueOf(letter).repeat(gap > ClientId.MAX_TEXT_LENGTH ? 1 : (int) gap));
+        }
+        return journal(south).end();
+    }
+
+    private long endAfterAnOrderInSouth(String id) {
+        Action order = order();
+        order.clientId.setText(id);
+        clientAt(south).submit(order, false);
+        world.runFor(100 * MS);
+        return journal(south).end();
     }
 
     @Test

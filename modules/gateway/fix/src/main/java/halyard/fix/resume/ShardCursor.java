@@ -411,11 +411,10 @@ public final class ShardCursor {
                 start.nextStart(0),
                 Math.max(from.firstUnanswered(), from.answered().beforeNumber()),
                 changed);
-        // Such a client says only with its ResendRequest how far it has read.
-        Writer writer = isSameSeries
-                        && context.logon().hidesNextExpected()
-                        && start.writer().receiptNumber() > 0
-                ? new Writer(from.turn(), start.writer().start(), start.writer().receiptNumber())
+        // A ResendRequest, or a Reject that died with its gateway, may yet take the last receipt back.
+        long lastReceipt = start.writer().receiptNumber();
+        Writer writer = isSameSeries && lastReceipt > 0 && lastReceipt <= firstNumber
+                ? new Writer(from.turn(), start.writer().start(), lastReceipt)
                 : new Writer(from.turn(), ownStart, 0);
         atLogon = new Mark(
                 start.position(),

@@ -337,14 +337,23 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
                 }
             }
             case MsgType.LOGON -> connection.logOut("a second Logon must have ResetSeqNumFlag");
-            case MsgType.REJECT, MsgType.BUSINESS_REJECT -> onReject(message);
+            case MsgType.REJECT, MsgType.BUSINESS_REJECT -> {
+                if (isNews(message, number)) {
+                    onReject(message);
+                }
+            }
             default -> {
-                if (number > logon.number()
-                        || !orderEntry.marks.isAnswered(number, Header.millisOf(message, Tag.ORIG_SENDING_TIME))) {
+                if (isNews(message, number)) {
                     orderEntry.onRequest(message, number, deadline);
                 }
             }
         }
+    }
+
+    /** False for a message from before the Logon that an earlier connection is known to have dealt with. */
+    private boolean isNews(FIXMessage message, long number) {
+        return number > logon.number()
+                || !orderEntry.marks.isAnswered(number, Header.millisOf(message, Tag.ORIG_SENDING_TIME));
     }
 
     /** It gets no answer, even if it is malformed, since that could loop. */
@@ -357,7 +366,12 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
         if (type == null
                 || type.contentEquals(String.valueOf(MsgType.EXECUTION_REPORT))
                 || (type.contentEquals(String.valueOf(MsgType.CANCEL_REJECT)) && !isUnsupported)) {
-            orderEntry.marks.onReportRejected(number == null ? -1 : Fields.numberOrNegative(number));
+            long rejected = number == null ? -1 : Fields.numberOrNegative(number);
+            orderEntry.marks.onReportRejected(rejected);
+            if (rejected > 0 && orderEntry.marks.withdrawEarlierReceiptOf(rejected)) {
+                dismiss("message " + rejected
+                        + " was an earlier connection's; log on again, and the reports are replayed");
+            }
             stir();
         }
     }
