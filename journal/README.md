@@ -62,6 +62,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [overload](overload.md) | The first release's three flow controls, and the simpler rules that collapsed. |
 | [late-orders](late-orders.md) | An expiry time for each order, and how long input has lain in a socket. |
 | [barrier](barrier.md) | How a library ends its doubt after a move, and knows its own acks. |
+| [program-names](program-names.md) | Telling two programs with equal tags apart, at no cost to a plain order. |
 | [clients](clients.md) | Why the client libraries have no queue, and how a late order is proved. |
 | [python-outbox](python-outbox.md) | One rule for the Python client's resends, and the random test that holds it. |
 | [defences](defences.md) | What each scenario shows when its defence is taken out. |

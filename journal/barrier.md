@@ -29,6 +29,9 @@ That made the table by order needless, and a plain order no longer enters it. A 
 A sharer has no generation, and so no barrier. It resends in the order of its calls, but never an action that a later one in doubt is about, and holds new calls back meanwhile.
 Sending only its last would have left the load generator's FIX and HTTP rows unknown at each failover.
 
+That rule twice missed a case. Of two calls with one ID it held back only the second, as seeds 311 and 533 showed. And it looked only at calls in doubt, so one that had been rejected and waited for its retry was sent behind a later one.
+`ResendOrderTest` has both. Python never had either, since it resends nothing behind any later call on the shard.
+
 ## Whose ack it is
 
 A tag counts a program's actions, so only another program's can equal it. `OwnAcks` rules those out by the journal: the ack must be no sharer's, and lie after the program's first generation on the shard.
@@ -40,7 +43,7 @@ It must also lie after every ack that was heard before the call, which covers th
 | Send a barrier ahead of the first action on each shard. | Every session's first order on every shard would wait for it. An ID that is new needs none, and its ack vouches for all later positions. Only a resubmission or a call in doubt asks, and its ack waits for the answer. |
 | Take a new generation before the count wraps. | The position of the last ack does the same, with no reconnect. |
 
-An ack whose barrier never passes leaves its call unknown. [Programs that overlap on a session are left](bugs/attempt-tags-collide.md).
+An ack whose barrier never passes leaves its call unknown. Programs that overlap on a session were left. [Names](program-names.md) ended that, and changed these rules.
 
 ## Orders from before a restart
 

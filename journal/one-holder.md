@@ -62,5 +62,6 @@ Now a rank is the journaled count plus 2^18 for each of shard 0's eras. The era 
 
 ## What is left
 
-- A rank passes an absent shard's holder only if shard 0 has given that one. A generation that a client made up, or that 0.4.0 took on that shard alone, may stop the new program once.
+- A rank passes an absent shard's holder only if shard 0 has given that one, or 0.4.0 has: level 8's ranks start at 2^18. A higher generation that a client made up stops one new program, with SUPERSEDED, and none of its orders there is sequenced.
+  The next logon passes it (`RankedProgramsTest`). No rule can do better, since nothing dates a made-up number, and its client may really be the later one. To refuse such numbers, every move would need shard 0.
 - A dead gateway's [owed guard](bugs/option-at-logon-never-armed.md) is lost. Heartbeats and a FIX News now show it as unconfirmed.

@@ -36,7 +36,7 @@ A former tenant that hears of its successor stores that too, and stands aside.
 
 A new data center may be far from the seat's old place. `far_site` names the one seat that is far from the others, and `venue/Geography` derives homes, lanes, credit, precedence and each node's nearest peer from it, by swapping that seat with West.
 So the near seat that stays keeps its shards, and a file without the key means what it did. None of this bears on safety, so it is tuning, read at a node's start. Nodes that disagree hand a shard back and forth, with waits that double.
-The simulator leaves them disagreeing for whole runs, and `GeographyTest` plays the move. The client libraries know only the seats' names, so they keep their order of sites. That costs a client time, when its own site fails.
+The simulator leaves them disagreeing for whole runs, and `GeographyTest` plays the move. Python tries gateways in the order of its list, and Java has a setting, `farSite`. A gateway could have told it, but a client needs the order most when it has reached none. The alert on slow acks spares the site whose gateways say that it is far.
 
 ## The grid
 

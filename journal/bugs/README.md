@@ -699,7 +699,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel missed its order by the ID of a replace that a new gateway had rejected](unchecked-replace-names-nothing.md)
 - [With one engine down, `upgrade` said that a level in force must wait](upgrade-denies-level-in-force.md)
 - [A wrong block in an archive that was away was never found](wrong-archived-block-not-found.md)
-- [Open: two programs that use one session at once can both take an ack for their own](attempt-tags-collide.md)
+- [Two programs that used one session at once could both take an ack for their own](attempt-tags-collide.md)
 - [After a dispute was settled, the right replica stayed `recovering`](dispute-outlasts-its-repair.md)
 - [Once a log of failed IDs was full, its new pages couldn't be read](full-failed-id-log-unreadable.md) †
 - [A cancel is called ambiguous if two sites gave its ID to two orders at once](id-of-two-orders-at-once.md)

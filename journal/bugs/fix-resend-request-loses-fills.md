@@ -21,6 +21,10 @@ No design can both keep these reports and trust a receipt. Take two runs that di
 So the next gateway does the same in both: it loses reports in one, or replays confirmed ones in the other. The request may name any message of the connection, so that replay would be of all of it.
 It could be kept to connections whose gateway died, by a last mark at each close. That is not built: every resetting client of a lost site would get its whole day again, just as the others take over its load. ReplayAll mends a false receipt.
 
-The same holds for a Reject of a report that was already confirmed, and there the next logon need not reset: its numbers say that the report was read. Only a client that sends the Reject again gives any evidence, and the gateway doesn't use that for an earlier connection's report.
+**A late Reject.** This proof was once said to cover a Reject of a confirmed report too. It doesn't: an engine that keeps its numbers sends a BusinessMessageReject again when the next gateway asks, and that was ignored.
+Such a Reject now takes the last connection's receipt back, as a ResendRequest does. So a logon's mark keeps that receipt's number even for a client that gives NextExpectedMsgSeqNum.
+A Reject that the old gateway had dealt with just before its last receipt is asked for again too, and costs a needless replay.
 
-**Test.** `ReceiptsTest.aReceiptIsTakenBackThoughItsConnectionEndsWhileItIsWritten`, and the five that follow it. The last is expected to fail.
+The proof does hold if the next logon resets the numbers, or if the engine fills the Reject's place with a gap fill: that looks the same as a lost Heartbeat.
+
+**Test.** `ReceiptsTest.aReceiptIsTakenBackThoughItsConnectionEndsWhileItIsWritten`, and the five that follow it, of which the last is expected to fail. `soIsOneThatAnEarlierConnectionHadConfirmed` has the late Reject.

@@ -13,7 +13,11 @@ Since 0.5.0 [one number now holds a session](../one-holder.md). The request is o
 
 **Cost.** A few hundred bytes for each such session while a shard is away.
 
-**Still open.** The request is lost if its gateway dies before any primary has it. Only older orders that had no guard can then stay, since each order carries its own connection's period.
-No design avoids it: if that machine never comes back, the survivors can't tell this from a session that never asked. To answer a logon only once every shard has the request would leave the same orders open, and let one lost shard keep sessions from all the others.
+**Still open.** A shard never gets the request if the gateway dies before that shard's primary has it. Only older orders that had no guard can then stay, since each order carries its own connection's period. No heartbeat has shown that shard as `guarded`.
+
+No design avoids it. Take two runs that differ only in the request, which the gateway reads just before its machine dies for good, and whose client never returns. The survivors see the same in both, so they cancel the orders in both or in neither.
+To answer a logon only once every shard has the request would leave the same orders open, and let one lost shard keep sessions from all the others.
+
+If another shard has the request, the survivors could tell, and gateways could carry it across as they do a trip. That is not built. It would end only that case, and a client could still rely on nothing but each shard's `guarded`.
 
 **Test.** `OwedGuardTest`, whose `itOutlivesItsGatewayToo` is expected to fail.

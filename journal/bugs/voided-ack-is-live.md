@@ -21,10 +21,13 @@ The record stays in saved cursors, so it outlasts a restart and a second cut. Ja
 Voiding less would be wrong. A position in doubt may have held another action, and an era that is lost whole may have begun anywhere.
 Nor can the libraries pass on every ack that no call waits for, since released programs take an `Ack` in `on_report` for a cancel by the venue.
 
+A client could also hear an ack of the new era before its cursor was refused, and undo that too. 0.4.0 gave it again if its stamp lay before the time at which the cut was told, which compared two primaries' clocks.
+The gateway's position would have been exact only after a round trip to the primary, which may be away. Now the gateway answers `Unknown` in place of such an ack until it has checked the cursor, so eras alone say what was undone.
+
 ## Cost
 
 A few bytes in the cursors for each cut. A kept ack's fills wait for it, or a program that restarted from cursors saved at one of them would miss it. At first they didn't, and `onKept` was optional.
 
 ## Test
 
-`HistoryChangeTest`, and Python's `test_cuts`.
+`HistoryChangeTest`, `ReportsTest.noAckOfANewEraComesAheadOfTheCut`, and Python's `test_cuts`.
