@@ -32,6 +32,11 @@
       <validValue name="DIVERGED">4</validValue>
       <validValue name="STUCK">5</validValue>
     </enum>
+    <enum name="Ruling" encodingType="uint8" description="On a soft pledge. BROKEN frees its giver, and SEALED lets a later life recover by it.">
+      <validValue name="NONE">0</validValue>
+      <validValue name="BROKEN">1</validValue>
+      <validValue name="SEALED">2</validValue>
+    </enum>
   </types>
 
   <!-- To a replica. Sites and reject causes are the ordinals of Site and RejectCause. -->
@@ -235,6 +240,9 @@
     <field name="tenancy" id="190" type="int32" description="Its own, by its venue file."/>
     <field name="tenancies" id="191" type="BySite" description="The highest that it knows each seat to have had."/>
     <field name="counts" id="192" type="Bool" description="It has recovered, so it is one of the copies, even if it doesn't serve yet."/>
+    <field name="pledgedTo" id="400" type="uint8" description="One more than the site that it is pledged to, or 0."/>
+    <field name="pledgeIsFirm" id="401" type="Bool"/>
+    <field name="holdsPledgeOf" id="402" type="uint8" description="One more than the site whose pledge it holds, or 0."/>
     <field name="trailsWholeFrom" id="230" type="int64" description="MatchedState.trailsWholeFrom."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
@@ -367,5 +375,23 @@
   <sbe:message name="Levels" id="201" description="Its header's version is the highest feature level that the engine knows.">
     <field name="inForce" id="1" type="int32"/>
     <field name="oldestGateway" id="2" type="int32" description="The highest that all gateways with a link know, or 0 if there is none."/>
+  </sbe:message>
+
+  <!-- Between a replica and a keeper of pledges in its site. -->
+  <sbe:message name="KeeperHello" id="400" description="In place of Hello. Only the next two messages follow it.">
+    <field name="venueId" id="1" type="int64"/>
+    <field name="shard" id="2" type="int32"/>
+    <field name="sharesMachine" id="3" type="Bool"/>
+    <data name="post" id="4" type="Text" description="Its node's name and address."/>
+  </sbe:message>
+  <sbe:message name="AskKeeper" id="401" description="Repeated as a heartbeat. Every keeper answers, but only the one with this nonce rules.">
+    <field name="keeper" id="1" type="int64"/>
+    <field name="pledge" id="2" type="int64"/>
+    <field name="wanted" id="3" type="Ruling"/>
+  </sbe:message>
+  <sbe:message name="KeeperRuling" id="402">
+    <field name="keeper" id="1" type="int64" description="The sender's nonce."/>
+    <field name="pledge" id="2" type="int64"/>
+    <field name="ruling" id="3" type="Ruling" description="What the first to ask about that pledge wanted."/>
   </sbe:message>
 </sbe:messageSchema>

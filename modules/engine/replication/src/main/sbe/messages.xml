@@ -28,6 +28,12 @@
       <validValue name="VOTE">2</validValue>
       <validValue name="FINAL">3</validValue>
     </enum>
+    <enum name="PledgeStep" encodingType="uint8" description="OFFER gives a pledge. REDEEM says that an earlier life's still stands. END asks the holder to let go of one.">
+      <validValue name="NONE">0</validValue>
+      <validValue name="OFFER">1</validValue>
+      <validValue name="REDEEM">2</validValue>
+      <validValue name="END">3</validValue>
+    </enum>
   </types>
   <sbe:message name="PeerHello" id="7" description="The dialling replica's first frame. Releases that must not link knew it as 1 or 5, so they refuse it.">
     <field name="venueId" id="1" type="int64"/>
@@ -118,5 +124,19 @@
     <field name="number" id="1" type="int64" description="The backup's own, and echoed."/>
     <field name="isAnswer" id="2" type="uint8"/>
     <data name="body" id="3" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="Pledge" id="12" description="Where the sender stands on pledges between the two. Sent ahead of the Status, on every change.">
+    <field name="step" id="1" type="PledgeStep"/>
+    <field name="pledge" id="2" type="int64" description="The ID that the step is about."/>
+    <field name="keeper" id="3" type="int64" description="In an offer: the keeper's nonce, or 0 for a firm pledge."/>
+    <field name="nonceHeard" id="4" type="int64" description="In an offer: the receiver's."/>
+    <field name="promised" id="5" type="int32" description="In an offer: as the sender stood when it was bound, like the next two."/>
+    <field name="lastEpoch" id="6" type="int32"/>
+    <field name="journalEnd" id="7" type="int64"/>
+    <field name="held" id="8" type="int64" description="The receiver's pledge that it holds, or 0."/>
+    <field name="heldKeeper" id="9" type="int64"/>
+    <field name="released" id="10" type="int64" description="Echoes an END."/>
+    <field name="shuns" id="11" type="Bool" description="It is pledged to the third, and sends this as its heartbeat in place of a Status."/>
+    <field name="leaving" id="12" type="Bool" description="Its process is about to end."/>
   </sbe:message>
 </sbe:messageSchema>

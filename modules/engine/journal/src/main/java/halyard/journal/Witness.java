@@ -12,7 +12,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * finds all of it on the disk has lost nothing that a peer or a client relies on.
  *
  * <p>It also names the replica's <i>life</i>, which begins with each start that has no such proof, and the last life
- * that it has heard of each peer. Writing to it makes no system call.
+ * that it has heard of each peer, and the pledge that binds it. Writing to it makes no system call.
  */
 public final class Witness {
     public static final long NO_LIFE = 0;
@@ -33,8 +33,11 @@ public final class Witness {
 
     private static final int TENANCIES_AT = PEER_LIVES_AT + Site.COUNT * Long.BYTES;
 
+    private static final int PLEDGE_AT = TENANCIES_AT + Long.BYTES;
+    private static final int KEEPER_AT = PLEDGE_AT + Long.BYTES;
+
     /** A later release may use the bytes from here. Each start clears them, so that none outlasts a run that didn't keep it. */
-    private static final int SPARE_AT = TENANCIES_AT + Long.BYTES;
+    private static final int SPARE_AT = KEEPER_AT + Long.BYTES;
 
     /** Names the replica, whichever folder it runs on. */
     private static final int OWNER_AT = Disk.MACHINE_MEMORY_SIZE - Long.BYTES;
@@ -70,7 +73,24 @@ public final class Witness {
         memory.putLongOrdered(PEER_LIVES_AT + site * Long.BYTES, life);
     }
 
-    /** Makes the next start recover from both peers, unless this process first does. */
+    /** The ID of the pledge that binds its life, or 0. */
+    public long pledge() {
+        return memory.getLong(PLEDGE_AT);
+    }
+
+    /** The nonce of that pledge's keeper, or 0. */
+    public long pledgeKeeper() {
+        return memory.getLong(KEEPER_AT);
+    }
+
+    /** A process that is killed between the stores leaves a pledge without a keeper, which binds all the more. */
+    public void notePledge(long pledge, long keeper) {
+        memory.putLongOrdered(KEEPER_AT, 0);
+        memory.putLongOrdered(PLEDGE_AT, pledge);
+        memory.putLongOrdered(KEEPER_AT, keeper);
+    }
+
+    /** Makes the next start begin a new life, unless this process first recovers. */
     public void erase() {
         vouchFor(NO_LIFE);
         memory.setMemory(PEER_LIVES_AT, TENANCIES_AT - PEER_LIVES_AT, (byte) 0);

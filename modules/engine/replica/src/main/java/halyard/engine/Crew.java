@@ -10,6 +10,7 @@ import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Trunks;
 import halyard.venue.Venue;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -53,6 +54,14 @@ public final class Crew {
             }
             return deadlineNs;
         });
+    }
+
+    /** A failed write leaves no witness, so the replicas pledge before their links close. After any other failure they say nothing. */
+    public void sayLastWords(List<ShardReplica> replicas, Throwable failure) {
+        if (failure instanceof UncheckedIOException) {
+            replicas.forEach(replica -> replica.pledges().leaveAtOnce());
+            trunks.flush();
+        }
     }
 
     /** Keeps each shard's lines apart in the log. */

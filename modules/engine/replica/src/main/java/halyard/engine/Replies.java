@@ -235,6 +235,9 @@ public final class Replies {
                 .clockNs(nowNs)
                 .directoryVersion(state.directoryVersion)
                 .timeMicros(wallMicros)
+                .pledgedTo(oneMoreThan(replication.pledges().pledgedTo()))
+                .pledgeIsFirm(replication.pledges().isFirm() ? Bool.YES : Bool.NO)
+                .holdsPledgeOf(oneMoreThan(replication.pledges().holdsPledgeOf()))
                 .unorderedIds(state.unorderedIds)
                 .diskLookups(state.diskLookups)
                 .missedCloses(state.missedCloses)
@@ -415,6 +418,10 @@ public final class Replies {
     }
 
     /** Answers an operator's command, which was accepted if there is no objection. */
+    private static short oneMoreThan(@Nullable Site site) {
+        return (short) (site == null ? 0 : site.ordinal() + 1);
+    }
+
     public void commandResult(@Nullable String objection) {
         answerCommand(objection == null, false, objection == null ? "" : objection);
     }

@@ -29,6 +29,7 @@ import halyard.journal.Journal;
 import halyard.journal.ReplicaIdentity;
 import halyard.orders.MarketControl;
 import halyard.orders.Site;
+import halyard.replication.Pledges;
 import halyard.replication.Replication;
 import halyard.runtime.Address;
 import halyard.runtime.Disk;
@@ -240,6 +241,11 @@ public final class ShardReplica implements Duty {
     /** Passes the shard to a peer if this replica leads it and one is fit. */
     public void handOver() {
         replication.handOver(null, loop.nanoTime());
+    }
+
+    /** On the loop's thread. */
+    public Pledges pledges() {
+        return replication.pledges();
     }
 
     VenueFiles files() {

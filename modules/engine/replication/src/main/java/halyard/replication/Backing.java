@@ -14,6 +14,7 @@ final class Backing {
     private final Journal journal;
     private final Peer[] peers;
     private final Intake intake;
+    private final Pledges pledges;
     private final Timeouts timeouts;
     private final Loop loop;
     private final Recovery recovery;
@@ -21,7 +22,8 @@ final class Backing {
     private @Nullable Peer checkpointSource;
     private @Nullable Site passedOver;
 
-    Backing(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Loop loop) {
+    Backing(Standing self, Peer[] peers, Intake intake, Pledges pledges, Timeouts timeouts, Loop loop) {
+        this.pledges = pledges;
         this.self = self;
         this.peers = peers;
         this.intake = intake;
@@ -29,7 +31,7 @@ final class Backing {
         this.loop = loop;
         journal = self.journal;
         detour = new Detour(self, timeouts, loop);
-        recovery = new Recovery(self, peers);
+        recovery = new Recovery(self, peers, pledges);
     }
 
     @Nullable
@@ -65,6 +67,7 @@ final class Backing {
         if (self.recovering && recovery.work()) {
             journal.state().setIncomplete(false);
             if (journal.state().isDurable()) {
+                pledges.inherit();
                 loop.log("has caught up, and backs epoch " + self.epoch);
                 self.finishRecovery();
             }
@@ -132,7 +135,7 @@ final class Backing {
 
     /** See {@link Replication#heldByPeers}. */
     long heldByPeers(long nowNs, long startNs) {
-        if (self.recovering && self.isOverriding()) {
+        if (self.recovering && (self.isOverriding() || pledges.voucher() != null)) {
             return Long.MAX_VALUE; // Waiting would give the old events a second copy no sooner.
         }
         long held = peers[0].followsOnly() && peers[1].followsOnly() ? Replication.NOT_HELD : Long.MAX_VALUE;

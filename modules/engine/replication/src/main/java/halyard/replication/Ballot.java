@@ -3,7 +3,6 @@ package halyard.replication;
 import halyard.journal.Anchor;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
-import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusEncoder;
 import halyard.runtime.Loop;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** This replica's promise to a candidate. It is shown only once the promise and all that it describes are on disk. */
 final class Ballot {
     private final Standing self;
+    private final Pledges pledges;
     private final Timeouts timeouts;
     private final Loop loop;
     private @Nullable Peer candidate;
@@ -23,7 +23,8 @@ final class Ballot {
     private long lastProposal;
     private Anchor end = Anchor.ORIGIN;
 
-    Ballot(Standing self, Timeouts timeouts, Loop loop) {
+    Ballot(Standing self, Pledges pledges, Timeouts timeouts, Loop loop) {
+        this.pledges = pledges;
         this.loop = loop;
         this.self = self;
         this.timeouts = timeouts;
@@ -69,6 +70,7 @@ final class Ballot {
         lastProposal = peer.said.campaign();
         if (promise(peer, nowNs)
                 && self.isSound()
+                && !pledges.isBoundAgainst(peer)
                 && !self.journal.tip().beats(afterEpoch, peer.said.startRecordEnd() - Batch.MAX_START_RECORD_LENGTH)) {
             candidate = null;
             self.epoch = epoch;
@@ -106,6 +108,6 @@ final class Ballot {
                 .voteEnd(end.offset())
                 .voteChecksum(end.checksum())
                 .voteEpoch(end.epoch())
-                .voteRecovering(recovering ? Bool.YES : Bool.NO);
+                .voteRecovering(StatusSender.flag(recovering || pledges.isBoundAgainst(to)));
     }
 }

@@ -28,6 +28,7 @@ final class Campaign {
     private final Journal journal;
     private final Peer[] peers;
     private final Intake intake;
+    private final Pledges pledges;
     private final Timeouts timeouts;
     private final Loop loop;
     private final Precedence precedence;
@@ -44,16 +45,20 @@ final class Campaign {
     /** Whether the election counts on a folder that may have forgotten a later epoch, and what that one acked. */
     private boolean isLossy;
 
+    /** The {@link ReadBarrier}'s round that began once both peers had voted, or 0. */
+    private long recount;
+
     /** Where its last proposal began. One that failed is not tried again from there. */
     private long proposedFrom;
 
-    Campaign(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Loop loop, Site home) {
+    Campaign(Standing self, Peer[] peers, Intake intake, Pledges pledges, Timeouts timeouts, Loop loop, Site home) {
+        this.pledges = pledges;
         this.self = self;
         this.peers = peers;
         this.intake = intake;
         this.timeouts = timeouts;
         this.loop = loop;
-        precedence = new Precedence(self, peers, intake, timeouts, home);
+        precedence = new Precedence(self, peers, intake, pledges, timeouts, home);
         journal = self.journal;
     }
 
@@ -127,6 +132,7 @@ final class Campaign {
         self.successor = Standing.NO_SITE;
         asked = false;
         prepared = false;
+        recount = 0;
         loop.log("asks for epoch " + epoch + (predecessor == null ? "" : ", handed over by " + predecessor.site));
     }
 
@@ -171,13 +177,17 @@ final class Campaign {
             }
             if (peer.said.silenceNs() >= timeouts.pollNs()) {
                 agreeing |= 1 << peer.site.ordinal();
-                sound += peer.isSound() ? 1 : 0;
+                sound += makesPair(peer) ? 1 : 0;
             }
         }
         return isQuorum(agreeing, sound);
     }
 
-    /** Two sound replicas, or all three, or the two that an operator has allowed. */
+    private boolean makesPair(Peer peer) {
+        return peer.isSound() || pledges.vouchesFor(peer);
+    }
+
+    /** Two sound replicas, or a holder and the giver of its pledge, or all three, or the two that an operator has allowed. */
     private boolean isQuorum(int peerMask, int soundPeers) {
         if (self.hasUnusedWaiver()) {
             return isWaived(peerMask); // Its epoch begins an era, which only a stored override may do.
@@ -218,11 +228,13 @@ final class Campaign {
         for (Peer peer : peers) {
             if (hasVoted(peer)) {
                 voters |= 1 << peer.site.ordinal();
-                sound += peer.said.voteRecovering() == Bool.NO ? 1 : 0;
+                sound += peer.said.voteRecovering() == Bool.NO || pledges.vouchesFor(peer) ? 1 : 0;
             }
         }
-        if (isQuorum(voters, sound)) {
-            boolean forced = self.hasUnusedWaiver() || (sound + (self.isSound() ? 1 : 0) < 2 && isWaived(voters));
+        recount = Integer.bitCount(voters) == 2 ? recount : 0;
+        boolean isPair = sound + (self.isSound() ? 1 : 0) >= 2;
+        boolean forced = self.hasUnusedWaiver() || (!isPair && isWaived(voters));
+        if (isQuorum(voters, sound) && (isPair || forced || areVotesStanding(nowNs))) {
             if (forced) {
                 self.enterIncarnation(self.epoch);
             }
@@ -236,6 +248,18 @@ final class Campaign {
         } else if (nowNs >= giveUpNs) {
             giveUp(nowNs, "too few promises");
         }
+    }
+
+    /**
+     * A voter that recovers by its pledge forgets its vote, and tells the candidate nothing. So an election that needs all three
+     * counts only votes that still stand after the last has come.
+     */
+    private boolean areVotesStanding(long nowNs) {
+        if (recount == 0) {
+            recount = ++self.readRound;
+            giveUpNs = nowNs + timeouts.patienceNs();
+        }
+        return ReadBarrier.hasEchoed(self, peers[0], recount) && ReadBarrier.hasEchoed(self, peers[1], recount);
     }
 
     private void ask(long nowNs) {
@@ -265,7 +289,7 @@ final class Campaign {
                 return false;
             }
             voters |= 1 << peer.site.ordinal();
-            sound += peer.isSound() ? 1 : 0;
+            sound += makesPair(peer) ? 1 : 0;
         }
         return isQuorum(voters, sound) && (peers[0].owesVote() || peers[1].owesVote());
     }
@@ -346,7 +370,8 @@ final class Campaign {
         }
         // A recovering winner is sound only once the journal that won is on its disk.
         if (self.startRecordEnd > 0
-                && (self.isSound() || (journal.isDurable() && self.hasDisownedFormerFolders(peers)))) {
+                && (self.isSound()
+                        || (journal.isDurable() && self.hasDisownedFormerFolders(peers) && !pledges.isOwed()))) {
             self.role = Role.PRIMARY;
             logElection();
             return true;

@@ -7,6 +7,7 @@ import halyard.orders.Site;
 import halyard.replication.sbe.EntriesDecoder;
 import halyard.replication.sbe.ErrandDecoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
+import halyard.replication.sbe.PledgeDecoder;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusDecoder;
 import halyard.replication.sbe.Stream;
@@ -25,6 +26,7 @@ final class Inbox implements PeerLinks.Listener {
             StateMarks marks,
             Outbox outbox,
             Errands errands,
+            Pledges pledges,
             Consumer<String> stop,
             Runnable fence) {}
 
@@ -66,7 +68,9 @@ final class Inbox implements PeerLinks.Listener {
                 throw new MalformedDataException("its release doesn't know the shard's feature level");
             }
             requireKnownCodes(incomingStatus.wrapAndApplyHeader(frame, 0, header));
-            if (isOfPresentTenants(peer, incomingStatus) && isOfThisIncarnation(incomingStatus)) {
+            if (isOfPresentTenants(peer, incomingStatus)
+                    && readers.pledges.admitsStatus(peer, incomingStatus.nonceHeard() == self.nonce, nowNs)
+                    && isOfThisIncarnation(incomingStatus)) {
                 peer.remember(frame, header, nowNs);
                 if (self.runs.isExposedBy(peer)) {
                     readers.stop.accept("it went on from a folder that it had left, as " + peer.site
@@ -83,13 +87,15 @@ final class Inbox implements PeerLinks.Listener {
             }
         } else if (template == ErrandDecoder.TEMPLATE_ID) {
             readers.errands.take(peer, frame);
+        } else if (template == PledgeDecoder.TEMPLATE_ID && header.schemaId() == PledgeDecoder.SCHEMA_ID) {
+            readers.pledges.onMessage(peer, frame, nowNs);
         } else if (!isOnlyOfLaterRelease(template)) {
             throw new MalformedDataException("it sent a frame that no replica sends");
         }
     }
 
     private boolean isOnlyOfLaterRelease(int template) {
-        return template > ErrandDecoder.TEMPLATE_ID && header.version() > FeatureLevel.CURRENT;
+        return template > PledgeDecoder.TEMPLATE_ID && header.version() > FeatureLevel.CURRENT;
     }
 
     @Override
@@ -107,6 +113,7 @@ final class Inbox implements PeerLinks.Listener {
             self.leaderHeardNs = -Timeouts.FOREVER_NS; // A process that died closes its links.
         }
         peer.forget();
+        readers.pledges.onLinkChanged(peer);
         readers.marks.forget(peer, otherThan(peer));
         readers.outbox.onLinkChanged(peer);
     }

@@ -4,11 +4,12 @@ import halyard.journal.Witness;
 import halyard.replication.sbe.StatusEncoder;
 
 /**
- * A replica's time from one recovery with both peers to the next, through any restarts that its {@link Witness} covers.
+ * A replica's time from one recovery to the next, through any restarts that its {@link Witness} covers.
  *
  * <p>A witness can't know that the replica has since run on another machine or from another folder. But that run began
  * a new life, and both peers heard of it before it counted. So a start only <i>claims</i> its witness's life, and is
- * sound once either peer says that it knows of no later one.
+ * sound once either peer says that it knows of no later one. Under a {@linkplain Pledges pledge} only the holder need have
+ * heard, so only the holder is asked.
  */
 final class Life {
     private final Witness witness;
@@ -74,7 +75,7 @@ final class Life {
         return peer.heard && peer.said.nonceHeard() == nonce;
     }
 
-    private boolean isForgottenBy(Peer peer) {
+    boolean isForgottenBy(Peer peer) {
         return hasAnswered(peer) && peer.said.lifeHeard() == Witness.NO_LIFE;
     }
 

@@ -1,12 +1,17 @@
 package halyard.replication;
 
+import halyard.orders.Site;
 import halyard.replication.sbe.Role;
 
 /** Puts into words why a replica is not serving. */
 final class Obstacles {
     private Obstacles() {}
 
-    static String describe(Standing self, Peer[] peers, long nowNs, long startNs, Timeouts timeouts) {
+    static String describe(Standing self, Peer[] peers, Pledges pledges, long nowNs, long startNs, Timeouts timeouts) {
+        String ofPledges = pledges.note(nowNs);
+        if (!ofPledges.isEmpty()) {
+            return ofPledges;
+        }
         Peer missing = null;
         Peer present = null;
         for (Peer peer : peers) {
@@ -22,6 +27,9 @@ final class Obstacles {
         if (missing == null ? self.life.isClaimed() : self.life.isBeingSettledWith(present)) {
             return "catching up";
         }
+        if (pledges.voucher() == present || (pledges.vouchesFor(present) && !present.isSound())) {
+            return "takes orders once " + (self.recovering ? self.site : present.site) + " has caught up by its pledge";
+        }
         if (missing != null && isCatchingUpAfterOverride(self, present)) {
             return "resumed without " + missing.site + ", and takes orders once "
                     + (self.recovering ? self.site : present.site) + " has caught up";
@@ -34,10 +42,8 @@ final class Obstacles {
             if (!missing.heard && nowNs - startNs < timeouts.deadLinkNs()) {
                 return "has yet to hear " + missing.site;
             }
-            return "halted: a replica restarted without its witness while " + missing.site + " is away. Bring "
-                    + missing.site
-                    + " back, or run 'halyard resume --without " + missing.site
-                    + "', which loses any acked action that neither of the other two disks still has";
+            return "halted: a replica restarted without its witness while " + missing.site + " is away. "
+                    + remediesWithout(missing.site);
         }
         if (self.isVouchedForByOne(peers)) {
             return "halted: two folders are empty or damaged, or are copies that may be old. Bring back the disk that one of them last wrote, or run 'halyard resume --without SITE'"
@@ -47,6 +53,11 @@ final class Obstacles {
             return "catching up";
         }
         return self.role == Role.PRIMARY ? "waiting for a backup to confirm" : "has lost the primary";
+    }
+
+    static String remediesWithout(Site missing) {
+        return "Bring " + missing + " back, or run 'halyard resume --without " + missing
+                + "', which loses any acked action that neither of the other two disks still has";
     }
 
     private static boolean isCatchingUpAfterOverride(Standing self, Peer partner) {

@@ -20,6 +20,7 @@ final class Outbox {
     private final Ballot ballot;
     private final Campaign campaign;
     private final Leadership leadership;
+    private final Pledges pledges;
     private final StatusSender[] statuses = new StatusSender[Site.COUNT];
     private final Shipper[] shippers = new Shipper[Site.COUNT];
     private long nextSparedSendNs;
@@ -33,8 +34,10 @@ final class Outbox {
             Ballot ballot,
             Campaign campaign,
             Leadership leadership,
+            Pledges pledges,
             Parcels parcels,
             BacklogMemory backlogs) {
+        this.pledges = pledges;
         this.self = self;
         this.peers = peers;
         this.timeouts = timeouts;
@@ -78,6 +81,9 @@ final class Outbox {
             boolean spared = self.role == Role.PRIMARY && leadership.canSpare(peer, nowNs);
             if (spared && nowNs < nextSparedSendNs) {
                 deadline = Math.min(deadline, nextSparedSendNs);
+                continue;
+            }
+            if (!pledges.tell(peer, link, nowNs)) {
                 continue;
             }
             StatusSender status = statuses[peer.site.ordinal()];

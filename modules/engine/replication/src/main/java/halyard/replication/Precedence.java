@@ -10,12 +10,14 @@ final class Precedence {
     private final Journal journal;
     private final Peer[] peers;
     private final Intake intake;
+    private final Pledges pledges;
     private final Timeouts timeouts;
     private final Site home;
     private long copiedEnd;
     private long copyMovedNs;
 
-    Precedence(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Site home) {
+    Precedence(Standing self, Peer[] peers, Intake intake, Pledges pledges, Timeouts timeouts, Site home) {
+        this.pledges = pledges;
         this.self = self;
         this.peers = peers;
         this.intake = intake;
@@ -124,7 +126,7 @@ final class Precedence {
 
     /** Whether a peer would serve no worse than this replica. */
     private boolean isRival(Peer peer) {
-        return self.unfit ? !peer.followsOnly() : peer.isFit();
+        return !pledges.vouchesFor(peer) && (self.unfit ? !peer.followsOnly() : peer.isFit());
     }
 
     private boolean couldServe(Peer peer, long nowNs) {

@@ -33,7 +33,7 @@ public final class ReadBarrier {
     public long freshOffset(long round) {
         long offset = UNCONFIRMED;
         for (Peer peer : peers) {
-            if (self.isSound() && peer.isSound() && hasEchoed(peer, round)) {
+            if (self.isSound() && peer.isSound() && hasEchoed(self, peer, round)) {
                 offset = Math.min(offset, Math.max(self.journal.end(), peer.said.journalEnd()));
             }
         }
@@ -51,7 +51,7 @@ public final class ReadBarrier {
     }
 
     /** Rounds count from 1 again at each start, so an echo must be of this process's. */
-    private boolean hasEchoed(Peer peer, long round) {
+    static boolean hasEchoed(Standing self, Peer peer, long round) {
         return peer.said.nonceHeard() == self.nonce && peer.said.readRoundHeard() >= round;
     }
 }

@@ -4,16 +4,18 @@ import halyard.replication.sbe.Role;
 
 /**
  * The ordinary way out of recovering: hear afresh from both peers, adopt the highest promise, and copy that epoch's
- * primary up to where it ended then. The other ways are to win a {@link Campaign} with all three, and to resume a
+ * primary up to where it ended then. A peer that holds its {@linkplain Pledges pledge} speaks for both. The other ways are to win a {@link Campaign} with all three, and to resume a
  * {@link Life}.
  */
 final class Recovery {
     private final Standing self;
     private final Peer[] peers;
+    private final Pledges pledges;
     private int epoch;
     private long target;
 
-    Recovery(Standing self, Peer[] peers) {
+    Recovery(Standing self, Peer[] peers, Pledges pledges) {
+        this.pledges = pledges;
         this.self = self;
         this.peers = peers;
     }
@@ -27,14 +29,29 @@ final class Recovery {
             self.runs.begin();
         }
         return epoch == self.epoch
-                && self.hasDisownedFormerFolders(peers)
+                && hasDisownedFormerLives()
                 && epoch == self.promised()
                 && self.role == Role.BACKUP
                 && self.holdsStartRecord()
                 && self.journal.synced() >= target;
     }
 
+    private boolean hasDisownedFormerLives() {
+        Peer voucher = pledges.voucher();
+        if (voucher != null) {
+            return self.runs.isStoredBy(voucher);
+        }
+        return self.hasDisownedFormerFolders(peers) && !pledges.isOwed();
+    }
+
     private void aim() {
+        Peer voucher = pledges.voucher();
+        if (voucher != null) {
+            if (voucher.leads(self.promised())) {
+                aimAt(voucher);
+            }
+            return;
+        }
         boolean anyPrimary = false;
         int highest = 0;
         for (Peer peer : peers) {
@@ -57,10 +74,14 @@ final class Recovery {
         for (Peer peer : peers) {
             boolean mayTrustAlone = peer.said.incarnation() == peer.said.epoch() && isFresh(peer);
             if (peer.leads(self.promised()) && ((isFresh(peers[0]) && isFresh(peers[1])) || mayTrustAlone)) {
-                epoch = peer.said.epoch();
-                target = peer.said.journalEnd();
+                aimAt(peer);
             }
         }
+    }
+
+    private void aimAt(Peer primary) {
+        epoch = primary.said.epoch();
+        target = primary.said.journalEnd();
     }
 
     private boolean isFresh(Peer peer) {

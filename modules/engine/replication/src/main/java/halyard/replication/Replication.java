@@ -14,6 +14,7 @@ import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.KeeperHelloDecoder;
 import halyard.venue.Geography;
 import halyard.venue.Venue;
 import org.agrona.DirectBuffer;
@@ -46,6 +47,9 @@ public final class Replication {
     private final StateMarks marks = new StateMarks();
     private final Divergence divergence;
     private final Waiver waiver;
+    private final KeeperLinks keepers;
+    private final Pledges pledges;
+    private final Inbox inbox;
     private final long startNs;
     private long lastTurnNs;
     private long nextRelaxedSyncNs;
@@ -72,14 +76,16 @@ public final class Replication {
                 timeouts,
                 new AgreedClock(loop, peers));
         intake = new Intake(self);
-        ballot = new Ballot(self, timeouts, loop);
-        campaign = new Campaign(self, peers, intake, timeouts, loop, venue.homeOf(shard));
-        backing = new Backing(self, peers, intake, timeouts, loop);
+        keepers = new KeeperLinks(venue.id(), shard, loop, timeouts);
+        pledges = new Pledges(self, peers, keepers, timeouts, loop, this::hangUp);
+        ballot = new Ballot(self, pledges, timeouts, loop);
+        campaign = new Campaign(self, peers, intake, pledges, timeouts, loop, venue.homeOf(shard));
+        backing = new Backing(self, peers, intake, pledges, timeouts, loop);
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
 
         errands = new Errands(backing);
         var parcels = new Parcels(loop.promptWorker("parcels"), Shipper.maxParcelContents(self));
-        outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership, parcels, backlogs);
+        outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership, pledges, parcels, backlogs);
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);
         levels = new Levels(journal.state(), peers);
@@ -93,10 +99,11 @@ public final class Replication {
                 marks,
                 outbox,
                 errands,
+                pledges,
                 divergence::stop,
                 this::fenceFormerTenants);
-        links = new PeerLinks(
-                venue, self, shard, loop, peers, parcels, new Inbox(self, peers, loop, timeouts, readers));
+        inbox = new Inbox(self, peers, loop, timeouts, readers);
+        links = new PeerLinks(venue, self, shard, loop, peers, parcels, inbox);
         startNs = loop.nanoTime();
         lastTurnNs = startNs;
     }
@@ -113,6 +120,22 @@ public final class Replication {
             throw new MalformedDataException("this replica has stopped serving");
         }
         return links.accept(link, hello);
+    }
+
+    /** The same for a link that began with a keeper's. */
+    public LinkHandler accept(Link link, KeeperHelloDecoder hello) {
+        return keepers.accept(link, hello);
+    }
+
+    public Pledges pledges() {
+        return pledges;
+    }
+
+    private void hangUp(Peer peer) {
+        if (peer.link != null) {
+            peer.link.close();
+        }
+        inbox.onLinkChanged(peer);
     }
 
     /** The epoch that this replica leads, follows or last followed. */
@@ -424,7 +447,7 @@ public final class Replication {
                     + " Move the wrong one's folder away and keep it, and start that replica again";
         }
         boolean served = isPrimary() ? leadership.isConfirmed(nowNs) : self.isSound() && hearsPrimary(nowNs);
-        return served ? "" : Obstacles.describe(self, peers, nowNs, startNs, timeouts);
+        return served ? "" : Obstacles.describe(self, peers, pledges, nowNs, startNs, timeouts);
     }
 
     /** Moves the protocol on from what has arrived. {@code matchedOffset} is how far the matcher has come. */
@@ -439,12 +462,14 @@ public final class Replication {
         self.disk.watch(nowNs, self.proposedTo != null);
         if (standsAside()) {
             journal.deferNotes(false);
+            keepers.work(nowNs);
             return;
         }
         links.work(nowNs);
         if (self.hasUnusedWaiver()) {
             waiver.review(peerIn(Site.at(self.waived)), nowNs);
         }
+        pledges.work(nowNs);
         self.disk.measureBesideSlowCandidate(peers);
         self.capacities.hear(peers, self.recovering, nowNs - timeouts.unansweredNs());
         chronicle.watchPeers(nowNs, backing.followed());

@@ -42,7 +42,11 @@ final class Runs {
 
     /** Whether either peer alone could expose an earlier folder. */
     boolean isStoredBy(Peer[] peers) {
-        return hasNumber && hasStoredNumber[peers[0].site.ordinal()] && hasStoredNumber[peers[1].site.ordinal()];
+        return isStoredBy(peers[0]) && isStoredBy(peers[1]);
+    }
+
+    boolean isStoredBy(Peer peer) {
+        return hasNumber && hasStoredNumber[peer.site.ordinal()];
     }
 
     /** A number that it took now could be the very one that a later folder has had, and would hide that. */

@@ -24,6 +24,11 @@ public record Timeouts(long takeoverNs) {
         return paceNs() / 4;
     }
 
+    /** Between the questions that keepers of pledges get. */
+    long keeperBeatNs() {
+        return paceNs() * 2;
+    }
+
     /** A peer that reports this much silence will agree by the time that a request reaches it. */
     long pollNs() {
         return takeoverNs * 2 / 5;

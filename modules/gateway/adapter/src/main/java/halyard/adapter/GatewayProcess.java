@@ -70,7 +70,7 @@ public final class GatewayProcess {
             loop.setBeat(isFeedNode ? FEED_NODE_BEAT_NS : tuning.beatNs(host.site()));
             loop.wakePromptly();
             loop.logLongTurns();
-            loop.start(started -> serve(host, loop, server -> {
+            loop.start(started -> serve(host, loop, address, server -> {
                 startOthers.run();
                 server.listen(address);
             }));
@@ -80,7 +80,7 @@ public final class GatewayProcess {
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop listener, Address address) {
-        return serve(host, listener, server -> server.listen(address));
+        return serve(host, listener, address, server -> server.listen(address));
     }
 
     /** The names of the threads that carry its orders. */
@@ -94,7 +94,12 @@ public final class GatewayProcess {
                 1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER);
     }
 
-    private static Duty serve(Host host, ChannelLoop listener, Consumer<BinaryServer> listen) {
+    private static Duty serve(Host host, ChannelLoop listener, Address address, Consumer<BinaryServer> listen) {
+        if (!host.feed().isOfFeedNode()) {
+            listener.spawn(
+                    "pledge-keeper",
+                    loop -> new PledgeKeeper(host.venue().forDialling(), host.site(), host.name(), address, loop));
+        }
         // Only session 0 goes to a feed's thread, and until then it stays with the listener.
         return host.serve(
                 "binary", true, listener, (thread, place, feeds) -> newServer(host, thread, place, feeds), listen);

@@ -35,9 +35,10 @@ final class DiskTampering {
 
     /** A disk holds a whole crew, so each of its shards must allow it. */
     boolean isAllowedAt(SimulatedReplica replica) {
-        return replica.crew().stream()
-                .flatMap(mate -> venue.replicasOf(mate.shard).stream())
-                .noneMatch(peer -> peer.site != replica.site && (peer.hasBadDisk() || hiddenFlipsOf(peer) > 0));
+        return !isKnownToFormerTenant(replica)
+                && replica.crew().stream()
+                        .flatMap(mate -> venue.replicasOf(mate.shard).stream())
+                        .noneMatch(peer -> peer.site != replica.site && (peer.hasBadDisk() || hiddenFlipsOf(peer) > 0));
     }
 
     /** Keeps a copy for {@link #restoreOldDisk}: the first time, and then now and again. */
@@ -101,6 +102,11 @@ final class DiskTampering {
                 hiddenFlips.merge(mate, 1, Integer::sum);
             }
         }
+    }
+
+    /** With a bad disk and a stale file it would recover from that tenant. Only stopping the tenant prevents it. */
+    private boolean isKnownToFormerTenant(SimulatedReplica replica) {
+        return venue.seats.formerTenants.stream().anyMatch(former -> former.holdsPledgeOf(replica.site));
     }
 
     private void tamper(SimulatedReplica replica, Consumer<FakeDisk> change) {

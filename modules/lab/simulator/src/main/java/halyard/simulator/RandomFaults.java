@@ -46,6 +46,7 @@ final class RandomFaults {
         FAILED_DISK,
         FULL_DISK,
         HANDOVER,
+        CLEAN_STOP,
         GATEWAY_LOSS,
         GATEWAY_PAUSE,
         ARCHIVE_AWAY,
@@ -67,19 +68,35 @@ final class RandomFaults {
             "starts at position",
             "has caught up",
             "goes on by its witness",
+            "gives",
+            "holds",
+            "lets go of",
+            "is free of its pledge",
+            "goes on by its pledge",
             "copies a checkpoint",
             "jumps to position",
             "history: fetched");
 
+    private static final List<Fault> ENDS_OF_LIVES = List.of(
+            Fault.KILL,
+            Fault.POWER_LOSS,
+            Fault.CLEAN_STOP,
+            Fault.EMPTY_DISK,
+            Fault.OLD_DISK,
+            Fault.OTHER_MACHINE,
+            Fault.FAILED_DISK,
+            Fault.GATEWAY_LOSS);
+
     private static final int MAX_AIMED = 12;
     private static final long HALT_NS = 2000 * MS;
+
+    final DiskTampering disks;
 
     private final SimulatedVenue venue;
     private final FakeWorld world;
     private final FakeLoop narrator;
     private final RandomGenerator random;
     private final List<Fault> deck = new ArrayList<>();
-    private final DiskTampering disks;
     private final long meanGapNs;
     private final long meanOutageNs;
     private final List<String> aimedSteps = new ArrayList<>();
@@ -123,6 +140,35 @@ final class RandomFaults {
         });
     }
 
+    /**
+     * Keeps one site away for long enough that the others pledge, and then another, beside the faults that end a life or a
+     * keeper. Other faults may heal the network meanwhile, so that the site is back for a moment.
+     */
+    void addLongOutages() {
+        for (Fault fault : ENDS_OF_LIVES) {
+            deck.addAll(Collections.nCopies(random.nextInt(5), fault));
+        }
+        keepAway(venue.anySite(), world.nowNs() + random.nextLong(1500, 5000) * MS);
+    }
+
+    private void keepAway(Site site, long untilNs) {
+        if (stopped) {
+            return;
+        }
+        if (world.nowNs() < untilNs) {
+            world.network().isolate(site.ordinal());
+            world.after(random.nextLong(200 * MS), () -> keepAway(site, untilNs));
+        } else {
+            Site next = venue.anySite();
+            narrator.log(site + " is back");
+            world.network().heal();
+            world.after(random.nextLong(1L << random.nextInt(10, 30)), () -> {
+                narrator.log(next + " goes away");
+                keepAway(next, world.nowNs() + random.nextLong(500, 5000) * MS);
+            });
+        }
+    }
+
     void stop() {
         stopped = true;
     }
@@ -137,7 +183,9 @@ final class RandomFaults {
         if (!survivor.isUp()
                 || !survivor.crew().stream()
                         .allMatch(each -> each.replica().journal().holdsActions())
-                || !others.stream().allMatch(disks::isAllowedAt)) {
+                || !others.stream().allMatch(disks::isAllowedAt)
+                || others.stream()
+                        .anyMatch(other -> survivor.crew().stream().anyMatch(mate -> mayVouchFor(mate, other.site)))) {
             return;
         }
         narrator.log("two empty disks beside " + survivor);
@@ -153,6 +201,10 @@ final class RandomFaults {
         }
         venue.tally.add(Milestone.TWO_EMPTY_DISKS, 1);
         restored.tamper(disk -> disk.restore(kept));
+    }
+
+    private boolean mayVouchFor(SimulatedReplica holder, Site giver) {
+        return holder.holdsPledgeOf(giver) || venue.replica(giver, holder.shard).isPledgedTo(holder.site);
     }
 
     /** Whether the faults have left a site's history whole, so that it needs no peer to mend it. */
@@ -260,6 +312,7 @@ final class RandomFaults {
                             primary.replica().handOver();
                             primary.loop().wake();
                         });
+            case CLEAN_STOP -> replica.engine.stop(() -> afterCleanStop(replica));
             case GATEWAY_LOSS ->
                 lasting(
                         random.nextBoolean() ? gateway.loop()::kill : gateway.loop()::killSilently,
@@ -275,6 +328,17 @@ final class RandomFaults {
             case REPLACE_SITE -> replace(replica.site);
             case STALE_FILE -> restartOnStaleFile(venue.replica(replica.site, replica.shard), gateway);
         }
+    }
+
+    /** What an operator stops an engine for. */
+    private void afterCleanStop(SimulatedReplica replica) {
+        if (stopped || !venue.replicas.contains(replica)) {
+            replica.startIfDown();
+            return;
+        }
+        List<Fault> chores = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.SITE_LOSS, Fault.EMPTY_DISK);
+        strike(chores.get(random.nextInt(chores.size())), replica);
+        lasting(() -> {}, replica::startIfDown);
     }
 
     /** The former tenant runs on. The other nodes get the new file late, and some only when the faults end. */

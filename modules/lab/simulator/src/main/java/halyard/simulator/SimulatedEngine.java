@@ -3,15 +3,18 @@ package halyard.simulator;
 import halyard.engine.Commons;
 import halyard.engine.Crew;
 import halyard.engine.EngineProcess;
+import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.EngineNode;
 import halyard.venue.Venue;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One engine's machine: a disk that lasts, and a process that comes and goes. Its shards are one {@link Crew}. */
@@ -70,6 +73,48 @@ final class SimulatedEngine {
         mayFail = true;
     }
 
+    /** Begins to end its process as SIGTERM does. {@code then} runs as soon as that has ended, however it did. */
+    void stop(Runnable then) {
+        FakeLoop stopping = loop();
+        List<ShardReplica> running = replicas.stream()
+                .filter(replica -> replica.isUp() && !stopping.isPaused())
+                .map(SimulatedReplica::replica)
+                .toList();
+        List<ShardReplica> leading =
+                running.stream().filter(each -> each.phase() == Phase.PRIMARY).toList();
+        leading.forEach(ShardReplica::handOver);
+        stopping.wake();
+        awaitStep(stopping, () -> leading.stream().allMatch(each -> each.phase() == Phase.BACKUP), () -> {
+            if (stopping.isAlive()) {
+                running.forEach(each -> each.pledges().leave());
+                stopping.wake();
+            }
+            awaitStep(
+                    stopping,
+                    () -> running.stream().allMatch(each -> each.pledges().isSettled()),
+                    () -> {
+                        if (stopping.isAlive()) {
+                            replicas.get(0).kill();
+                        }
+                        then.run();
+                    });
+        });
+    }
+
+    private void awaitStep(FakeLoop stopping, BooleanSupplier isDone, Runnable then) {
+        awaitStep(stopping, isDone, venue.world.nowNs() + SimulatedVenue.SECOND, then);
+    }
+
+    private void awaitStep(FakeLoop stopping, BooleanSupplier isDone, long giveUpNs, Runnable then) {
+        venue.world.after(5 * SimulatedVenue.MS, () -> {
+            if (!stopping.isAlive() || isDone.getAsBoolean() || venue.world.nowNs() >= giveUpNs) {
+                then.run();
+            } else {
+                awaitStep(stopping, isDone, giveUpNs, then);
+            }
+        });
+    }
+
     void startIfDown() {
         if (loop != null && loop.isAlive()) {
             return;
@@ -99,7 +144,10 @@ final class SimulatedEngine {
         var commons = Commons.open(disk, venue.settings, replicas.size());
         replicas.forEach(replica -> replica.open(crew, commons));
         List<Runnable> looks = replicas.stream().map(SimulatedReplica::watch).toList();
-        Duty duty = crew.start(replicas.stream().map(SimulatedReplica::replica).toList());
+        List<ShardReplica> opened =
+                replicas.stream().map(SimulatedReplica::replica).toList();
+        Duty duty = crew.start(opened);
+        loop().beforeFailing(failure -> crew.sayLastWords(opened, failure));
         return nowNs -> {
             long deadlineNs = duty.work(nowNs);
             looks.forEach(Runnable::run);

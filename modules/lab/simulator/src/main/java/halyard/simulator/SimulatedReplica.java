@@ -70,6 +70,20 @@ final class SimulatedReplica {
         return isIn(Phase.PRIMARY) || isIn(Phase.BACKUP);
     }
 
+    boolean holdsPledgeOf(Site giver) {
+        return isUp() && replica().pledges().holdsPledgeOf() == giver;
+    }
+
+    boolean isPledgedTo(Site holder) {
+        return isUp() && replica().pledges().pledgedTo() == holder;
+    }
+
+    boolean hasSoftPledgeHeldBy(SimulatedReplica holder) {
+        return isPledgedTo(holder.site)
+                && replica().pledges().isHeld()
+                && !replica().pledges().isFirm();
+    }
+
     /** Whether its disk was tampered with and it has not caught up since. */
     boolean hasBadDisk() {
         diskIsBad &= !isServing();

@@ -77,6 +77,11 @@ final class Simulation {
         return lot >= 6 && lot <= 12;
     }
 
+    /** Then sites are away for long enough that the others pledge. */
+    private boolean hasLongOutages() {
+        return Math.floorMod(world.seed(), 23) < 6;
+    }
+
     private Tally run() {
         shapeNetwork(world);
         for (Site site : Site.values()) {
@@ -94,6 +99,10 @@ final class Simulation {
         }
         RandomFaults faults = tradeUnderFaults();
         perhapsEndureALastingFault();
+        if (hasLongOutages()) {
+            new HealingOutage(venue, faults, this::requireAcks, this::orderOnEachShard).play();
+            venue.settle();
+        }
         if (random.nextInt(6) == 0) {
             overrideAHalt();
         } else {
@@ -142,6 +151,10 @@ final class Simulation {
             market.start();
         }
         faults.start();
+        if (hasLongOutages()) {
+            faults.addLongOutages();
+            world.runFor(random.nextLong(6 * SECOND));
+        }
         world.runFor(random.nextLong(SECOND, 6 * SECOND));
         if (world.seed() % 8 == 0) {
             faults.stopWithTwoEmptyDisks();
@@ -176,15 +189,19 @@ final class Simulation {
         return faults;
     }
 
-    /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone. */
+    /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone, but for a firm pledge. */
     private void goOnWithTwoSoundSites() {
         Site lost = venue.anySite();
-        if (venue.replicas.stream()
-                .allMatch(replica -> replica.site == lost || replica.isServing() || replica.isIn(Phase.SEEKING))) {
+        if (venue.replicas.stream().allMatch(replica -> replica.site == lost || mayServeWithout(lost, replica))) {
             world.network().isolate(lost.ordinal());
             requireAcksWithout(lost, AFTERMATH_LIMIT_NS);
             world.network().heal();
         }
+    }
+
+    private static boolean mayServeWithout(Site lost, SimulatedReplica replica) {
+        return (replica.isServing() || replica.isIn(Phase.SEEKING))
+                && !(replica.isPledgedTo(lost) && replica.replica().pledges().isFirm());
     }
 
     private void perhapsEndureALastingFault() {
@@ -233,6 +250,11 @@ final class Simulation {
 
     /** With both other disks sound, the override may lose nothing, and the replica that it left out must stay out. */
     private void overrideAHalt() {
+        venue.await(
+                "the end of every pledge",
+                TAKEOVER_LIMIT_NS,
+                () -> venue.replicas.stream()
+                        .allMatch(replica -> replica.replica().pledges().holdsPledgeOf() == null));
         Site lost = venue.anySite();
         world.network().isolate(lost.ordinal());
         List<SimulatedReplica> left =
@@ -292,10 +314,15 @@ final class Simulation {
 
     private void requireAcks(String what, Site from, long limitNs) {
         SimulatedClient client = venue.clients.get(from.ordinal());
+        LongArrayList tags = orderOnEachShard(from);
+        venue.await(what, limitNs, () -> tags.stream().allMatch(tag -> client.answerTo(tag) != null));
+    }
+
+    private LongArrayList orderOnEachShard(Site from) {
         var tags = new LongArrayList();
         for (int instrument = 1; instrument <= venue.venue.shardCount(); instrument++) {
-            tags.addLong(client.submit(trading.newOrder(instrument), false));
+            tags.addLong(venue.clients.get(from.ordinal()).submit(trading.newOrder(instrument), false));
         }
-        venue.await(what, limitNs, () -> tags.stream().allMatch(tag -> client.answerTo(tag) != null));
+        return tags;
     }
 }

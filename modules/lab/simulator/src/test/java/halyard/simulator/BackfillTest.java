@@ -85,6 +85,7 @@ final class BackfillTest extends Scenario {
         trade(north, 100);
         isolate(west);
         trade(north, 1500);
+        restartKeeperOf(south);
         restartWith(south, FakeDisk::wipe);
         runUntilLogged(south, "jumps to position");
         assertThat(timesLogged(JUMPED_FIRST)).isZero();

@@ -58,6 +58,7 @@ final class LaggingStandbyTest extends Scenario {
         venue.acceptLoss(); // The ledger can't follow an override.
         venue.clients.forEach(SimulatedClient::leave);
 
+        restartKeeperOf(west);
         restartWith(west, FakeDisk::wipe);
         world.runFor(3 * SECOND);
         assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();

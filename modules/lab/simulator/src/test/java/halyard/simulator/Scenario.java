@@ -222,6 +222,12 @@ abstract class Scenario {
         replica.startIfDown();
     }
 
+    /** While the replica is down, this leaves its soft pledge unable to heal it. */
+    final void restartKeeperOf(SimulatedReplica replica) {
+        venue.gateway(replica.site).loop().kill();
+        venue.gateway(replica.site).startIfDown();
+    }
+
     static void restartProcess(SimulatedReplica replica) {
         replica.kill();
         replica.startIfDown();

@@ -40,6 +40,7 @@ final class StaleHistoryTest extends Scenario {
         assertThat(timesLogged("ALARM: stopped serving: its history holds events"))
                 .isEqualTo(1);
 
+        restartKeeperOf(south);
         restartWith(south, FakeDisk::wipe);
         world.runFor(SECOND);
         resumeWithoutNorth();

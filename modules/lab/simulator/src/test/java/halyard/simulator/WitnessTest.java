@@ -211,6 +211,7 @@ final class WitnessTest extends Scenario {
     void norWithoutOneThatHasHadNoTimeToBeHeard() {
         west.losePower();
         world.runFor(SECOND);
+        restartKeeperOf(south);
         restartWith(south, FakeDisk::wipe);
 
         world.runFor(200 * MS);

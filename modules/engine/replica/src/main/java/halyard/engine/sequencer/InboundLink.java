@@ -19,6 +19,7 @@ import halyard.shardprotocol.sbe.ChangeRulesIfDecoder;
 import halyard.shardprotocol.sbe.GatewayLinkDecoder;
 import halyard.shardprotocol.sbe.HandoverDecoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
+import halyard.shardprotocol.sbe.KeeperHelloDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.QueryLevelsDecoder;
@@ -235,6 +236,13 @@ public final class InboundLink implements LinkHandler {
                 throw Rights.lackOf(Role.ENGINE);
             }
             peer = desk.replication.accept(link, frame);
+            return;
+        }
+        if (request.schemaId() == KeeperHelloDecoder.SCHEMA_ID && templateId == KeeperHelloDecoder.TEMPLATE_ID) {
+            if (!link.isFrom(Role.GATEWAY)) {
+                throw Rights.lackOf(Role.GATEWAY);
+            }
+            peer = desk.replication.accept(link, request.as(new KeeperHelloDecoder()));
             return;
         }
         if (request.schemaId() != HelloDecoder.SCHEMA_ID || templateId != HelloDecoder.TEMPLATE_ID) {

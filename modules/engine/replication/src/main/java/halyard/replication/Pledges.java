@@ -1,0 +1,466 @@
+package halyard.replication;
+
+import halyard.journal.Anchor;
+import halyard.journal.Witness;
+import halyard.orders.Site;
+import halyard.replication.sbe.PledgeEncoder;
+import halyard.replication.sbe.PledgeStep;
+import halyard.runtime.Link;
+import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.Ruling;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a replica recover from one peer while the other is away. Its <i>pledge</i> is its word to that peer, the
+ * <i>holder</i>, that it will form no pair with the third. So the holder has every final entry, and can vouch alone for the
+ * replica's next life, whatever disk that starts on. A holder keeps a pledge only in its process.
+ *
+ * <p>A bound replica <i>shuns</i> the third: no status passes either way, and so no vote, sync or confirmation. The holder
+ * frees it on request. If the holder is lost, a {@linkplain KeeperLinks keeper} can break a soft pledge, unless a later life
+ * has had it sealed. A firm one has no keeper, so it outlasts the loss of the whole site.
+ */
+public final class Pledges {
+    /** Of the pledge that this replica has given. */
+    enum State {
+        FREE,
+        /** Offered, and a keeper can break it. */
+        SOFT,
+        /** Offered by a process that is about to end. */
+        FIRM,
+        /** An earlier process's. Only the holder can confirm this life, since the third may not know of a later one. */
+        WITNESSED,
+        /** It has asked the holder and any keeper to free it. */
+        ENDING,
+        /** The same, while an operator may leave the holder out. It hears the third, but votes only for an override. */
+        WAIVED
+    }
+
+    /** The low bits of a pledge's ID name its holder, so that one store puts both in the witness. */
+    private static final long HOLDER_BITS = 3;
+
+    private final Standing self;
+    private final Witness witness;
+    private final Timeouts timeouts;
+    private final Loop loop;
+    private final KeeperLinks keepers;
+    private final Consumer<Peer> hangUp;
+    private final PledgeLine[] lines;
+
+    private State state = State.FREE;
+    /** These describe the pledge unless it is free. */
+    private PledgeLine holder;
+
+    private long id;
+    private KeeperLinks.Keeper keeper = KeeperLinks.Keeper.NONE;
+    private int promisedThen;
+    private Anchor tipThen = Anchor.ORIGIN;
+    private int incarnationThen;
+    private boolean leaving;
+    private long lastTurnNs;
+
+    /** {@code hangUp} ends the link to a peer, and forgets all that it said. */
+    Pledges(Standing self, Peer[] peers, KeeperLinks keepers, Timeouts timeouts, Loop loop, Consumer<Peer> hangUp) {
+        this.self = self;
+        this.keepers = keepers;
+        this.timeouts = timeouts;
+        this.loop = loop;
+        this.hangUp = hangUp;
+        witness = self.journal.witness();
+        lines = new PledgeLine[] {new PledgeLine(peers[0], timeouts), new PledgeLine(peers[1], timeouts)};
+        holder = lines[0];
+        if (self.life.isClaimed() && witness.pledge() != 0) {
+            state = State.WITNESSED;
+            id = witness.pledge();
+            holder = lines[(id & HOLDER_BITS) == markOf(lines[0]) ? 0 : 1];
+            keeper = KeeperLinks.Keeper.knownBy(witness.pledgeKeeper());
+        } else {
+            witness.notePledge(0, 0);
+        }
+    }
+
+    /** The holder of this replica's pledge, if it is bound. */
+    public @Nullable Site pledgedTo() {
+        return state == State.FREE ? null : holder.peer.site;
+    }
+
+    /** Whether only its holder can free it. */
+    public boolean isFirm() {
+        return state != State.FREE && keeper.isNone();
+    }
+
+    /** Whether its holder has said that it holds this replica's present pledge, which it has not asked to end. */
+    public boolean isHeld() {
+        return (state == State.SOFT || state == State.FIRM) && holder.said.held() == id;
+    }
+
+    /** The peer that this replica could vouch for, if there is one. */
+    public @Nullable Site holdsPledgeOf() {
+        for (PledgeLine line : lines) {
+            if (line.held != 0) {
+                return line.peer.site;
+            }
+        }
+        return null;
+    }
+
+    /** The process is about to end. From now on it pledges firmly, and takes no pledge. */
+    public void leave() {
+        leaving = true;
+        lastTurnNs = loop.nanoTime();
+        considerGiving(lastTurnNs);
+    }
+
+    /** For a process that has failed and takes no more turns. Its holder may yet hear a firm pledge. */
+    public void leaveAtOnce() {
+        leave();
+        Link link = holder.peer.link;
+        if (state == State.FIRM && link != null && link.isOpen()) {
+            tell(holder.peer, link, lastTurnNs);
+            link.flush();
+        }
+    }
+
+    /** Whether a process that is leaving has heard that its pledge is held, and has freed whoever was pledged to it. */
+    public boolean isSettled() {
+        for (PledgeLine line : lines) {
+            boolean isOpen = isBoundTo(line) && !(isHeld() && isFirm());
+            if (line.isPresent(lastTurnNs) && (isOpen || line.said.step() != PledgeStep.NONE)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean shuns(Peer peer) {
+        return isBoundAgainst(peer) && state != State.WAIVED;
+    }
+
+    boolean isBoundAgainst(Peer peer) {
+        return state != State.FREE && peer != holder.peer;
+    }
+
+    /** Whether a recovering peer's vote makes a pair with this replica's. */
+    boolean vouchesFor(Peer peer) {
+        PledgeLine line = lineTo(peer);
+        return line.held != 0 && line.said.step() == PledgeStep.REDEEM && line.said.pledge() == line.held;
+    }
+
+    /** The peer from which alone this replica may recover. */
+    @Nullable
+    Peer voucher() {
+        for (PledgeLine line : lines) {
+            boolean stands = line.said.heldKeeper() == 0 || keepers.rulingOn(line.owed) == Ruling.SEALED;
+            if (isRedeemable(line) && stands && self.life.isKnownTo(line.peer)) {
+                return line.peer;
+            }
+        }
+        return null;
+    }
+
+    /** Whether a peer holds an earlier life's pledge. It would vouch for a later one too, so this one must not count unbound. */
+    boolean isOwed() {
+        return isOwed(lines[0]) || isOwed(lines[1]);
+    }
+
+    /** Call it just before a recovery ends. A replica that was vouched for is bound until the holder has let go. */
+    void inherit() {
+        Peer voucher = voucher();
+        if (voucher != null) {
+            loop.log("goes on by its pledge, which " + voucher.site + " holds");
+            bind(State.ENDING, lineTo(voucher), KeeperLinks.Keeper.NONE);
+        } else if (isOwed()) {
+            throw new IllegalStateException("it has recovered unbound, while a peer holds its pledge");
+        }
+    }
+
+    void onMessage(Peer peer, DirectBuffer frame, long nowNs) {
+        PledgeLine line = lineTo(peer);
+        line.read(frame, nowNs);
+        hold(line); // They may be its last words, with the link's end right behind.
+    }
+
+    /** Returns whether the status may be read. */
+    boolean admitsStatus(Peer peer, boolean echoesThisProcess, long nowNs) {
+        PledgeLine line = lineTo(peer);
+        line.onHeard(nowNs);
+        if (self.recovering && echoesThisProcess) {
+            line.owed = line.said.held(); // A holder says so ahead of its first echo on each link.
+        }
+        return !shuns(peer);
+    }
+
+    void onLinkChanged(Peer peer) {
+        lineTo(peer).forget();
+    }
+
+    void work(long nowNs) {
+        lastTurnNs = nowNs;
+        hold(lines[0]);
+        hold(lines[1]);
+        switch (state) {
+            case FREE -> {}
+            case SOFT, FIRM -> reviewOffer(nowNs);
+            case WITNESSED -> reviewWitnessed(nowNs);
+            case ENDING -> reviewEnding();
+            case WAIVED -> reviewWaived();
+        }
+        if (self.recovering) {
+            askForSeal();
+        } else {
+            considerGiving(nowNs);
+        }
+        keepers.work(nowNs);
+        checkInvariants();
+    }
+
+    /** Sends what has changed, ahead of the status. Returns whether a status may follow. */
+    boolean tell(Peer peer, Link link, long nowNs) {
+        PledgeLine line = lineTo(peer);
+        if (state == State.FREE && !leaving && !self.recovering && line.isIdle()) {
+            return true;
+        }
+        PledgeEncoder message = line.begin()
+                .shuns(StatusSender.flag(shuns(peer)))
+                .leaving(StatusSender.flag(leaving))
+                .released(line.said.step() == PledgeStep.END && line.held == 0 ? line.said.pledge() : 0);
+        if (peer.heard) { // Only then is it known not to be a new tenant.
+            message.held(line.held).heldKeeper(line.held == 0 ? 0 : line.heldKeeper);
+        }
+        describeGiven(line, message);
+        line.send(link, shuns(peer), nowNs);
+        return !shuns(peer);
+    }
+
+    /** For operators, if a pledge keeps this replica and the only peer that it hears apart. Otherwise empty. */
+    String note(long nowNs) {
+        for (PledgeLine line : lines) {
+            Site missing = otherThan(line).peer.site;
+            boolean isOwn = shuns(line.peer);
+            if ((isOwn || line.isShunning())
+                    && line.isPresent(nowNs)
+                    && !otherThan(line).isPresent(nowNs)) {
+                return "halted: " + (isOwn ? self.site : line.peer.site) + " is pledged to " + missing
+                        + ", which is away. " + Obstacles.remediesWithout(missing);
+            }
+        }
+        return "";
+    }
+
+    /** The holder's side. */
+    private void hold(PledgeLine line) {
+        if (line.isIdle()) {
+            return;
+        }
+        Peer peer = line.peer;
+        PledgeStep step = line.said.step();
+        boolean isDisowned = step == PledgeStep.NONE && peer.isSound() && peer.said.nonceHeard() == self.nonce;
+        // A former tenant may be running still, so a new one needs both peers.
+        boolean isReplaced = self.tenancies.isFormer(peer.site, line.heldTenancy);
+        boolean isOverridden = self.journal.state().incarnation() != line.heldIncarnation;
+        if (line.held != 0 && (step == PledgeStep.END || isDisowned || isReplaced || isOverridden)) {
+            line.held = 0;
+            loop.log("lets go of " + peer.site + "'s pledge");
+        }
+        if (step == PledgeStep.OFFER && line.said.pledge() != line.held && mayTake(line)) {
+            line.held = line.said.pledge();
+            line.heldKeeper = line.said.keeper();
+            line.heldTenancy = peer.said.tenancy();
+            line.heldIncarnation = self.journal.state().incarnation();
+            loop.log("holds " + peer.site + "'s " + kindOf(line.heldKeeper) + " pledge");
+        }
+    }
+
+    private boolean mayTake(PledgeLine line) {
+        // The echo shows that the offer is no straggler from before a release.
+        boolean isCurrent = line.peer.heard && line.said.nonceHeard() == self.nonce;
+        boolean hasPromises = self.promised() >= line.said.promised();
+        var offered = new Anchor(line.said.journalEnd(), 0, line.said.lastEpoch());
+        Anchor tip = self.journal.tip();
+        boolean hasEntries = !offered.beats(tip.epoch(), tip.offset());
+        return isCurrent && hasPromises && hasEntries && self.isSound() && !leaving;
+    }
+
+    private void considerGiving(long nowNs) {
+        boolean needsOne = state == State.FREE || (leaving && state != State.FIRM);
+        if (!needsOne || self.recovering || self.waived != Standing.NO_SITE) {
+            return;
+        }
+        for (PledgeLine line : lines) {
+            PledgeLine third = otherThan(line);
+            boolean isAway = leaving ? !third.isPresent(nowNs) : third.isLost(nowNs);
+            if (!isAway || (state != State.FREE && line != holder) || !wouldHold(line, nowNs)) {
+                continue;
+            }
+            KeeperLinks.Keeper chosen = leaving ? KeeperLinks.Keeper.NONE : keepers.choose(nowNs);
+            if (leaving || !chosen.isNone()) {
+                bind(leaving ? State.FIRM : State.SOFT, line, chosen);
+                loop.log("gives " + line.peer.site + " a " + kindOf(chosen.nonce()) + " pledge, since "
+                        + third.peer.site + " is away");
+            }
+            return;
+        }
+    }
+
+    private boolean wouldHold(PledgeLine line, long nowNs) {
+        return line.peer.isSound()
+                && line.peer.heardWithin(nowNs, timeouts.takeoverNs())
+                && line.peer.said.hearsThirdRaw() == 0
+                && !line.isLeaving();
+    }
+
+    private void bind(State bound, PledgeLine to, KeeperLinks.Keeper itsKeeper) {
+        state = bound;
+        holder = to;
+        id = (loop.random().nextLong() & ~HOLDER_BITS) | markOf(to);
+        keeper = itsKeeper;
+        promisedThen = self.promised();
+        tipThen = self.journal.tip();
+        witness.notePledge(id, keeper.nonce());
+        hangUp.accept(otherThan(to).peer);
+    }
+
+    private void reviewOffer(long nowNs) {
+        // With its holder lost it can heal nothing, and its keeper might be lost next.
+        boolean isUseless = holder.isLeaving() || holder.isLost(nowNs) || self.waived != Standing.NO_SITE;
+        boolean isThirdBack = otherThan(holder).isPresent(nowNs) || holder.peer.said.hearsThirdRaw() != 0;
+        if (isUseless || isThirdBack || (state == State.SOFT && !keepers.isAlive(keeper, nowNs))) {
+            state = State.ENDING;
+            reviewEnding();
+        }
+    }
+
+    private void reviewWitnessed(long nowNs) {
+        boolean isThirdBack = otherThan(holder).isPresent(nowNs);
+        if (isThirdBack && self.life.isForgottenBy(holder.peer)) {
+            self.life.giveUpClaim();
+        }
+        if (self.isSound()) {
+            state = State.ENDING;
+            reviewEnding();
+        } else if (!self.life.isClaimed()) {
+            free("a new life has begun");
+        } else if (isThirdBack && isBroken()) {
+            free("its keeper has broken it");
+        }
+    }
+
+    private void reviewEnding() {
+        if (holder.said.released() == id) {
+            free(holder.peer.site + " has let go");
+        } else if (isBroken()) {
+            free("its keeper has broken it");
+        } else if (state == State.ENDING && self.waived == holder.peer.site.ordinal()) {
+            state = State.WAIVED;
+            incarnationThen = self.journal.state().incarnation();
+        }
+    }
+
+    private void reviewWaived() {
+        if (self.journal.state().incarnation() > incarnationThen) {
+            if (self.journal.state().isDurable()) {
+                free("an operator has left " + holder.peer.site + " out");
+            }
+        } else if (self.waived != holder.peer.site.ordinal()) {
+            state = State.ENDING;
+            hangUp.accept(otherThan(holder).peer);
+        } else {
+            reviewEnding();
+        }
+    }
+
+    /** Asks for that too. */
+    private boolean isBroken() {
+        if (keeper.isNone()) {
+            return false;
+        }
+        keepers.ask(keeper, id, Ruling.BROKEN);
+        return keepers.rulingOn(id) == Ruling.BROKEN;
+    }
+
+    private void free(String why) {
+        state = State.FREE;
+        witness.notePledge(0, 0);
+        loop.log("is free of its pledge: " + why);
+    }
+
+    private void askForSeal() {
+        for (PledgeLine line : lines) {
+            if (isRedeemable(line) && line.said.heldKeeper() != 0) {
+                keepers.ask(KeeperLinks.Keeper.knownBy(line.said.heldKeeper()), line.owed, Ruling.SEALED);
+            }
+        }
+    }
+
+    /** With the third in reach it recovers from both, and has the pledge ended instead. */
+    private boolean isRedeemable(PledgeLine line) {
+        return isInNewLife()
+                && line.owed != 0
+                && line.said.held() == line.owed
+                && !otherThan(line).isPresent(lastTurnNs);
+    }
+
+    private boolean isInNewLife() {
+        return self.recovering && !self.life.isClaimed();
+    }
+
+    private boolean isOwed(PledgeLine line) {
+        return self.recovering && line.owed != 0 && !(self.isOverriding() && self.waived == line.peer.site.ordinal());
+    }
+
+    private void describeGiven(PledgeLine line, PledgeEncoder message) {
+        if (isBoundTo(line) && (state == State.SOFT || state == State.FIRM)) {
+            message.step(PledgeStep.OFFER)
+                    .pledge(id)
+                    .keeper(keeper.nonce())
+                    .nonceHeard(line.peer.said.nonce())
+                    .promised(promisedThen)
+                    .lastEpoch(tipThen.epoch())
+                    .journalEnd(tipThen.offset());
+        } else if (isBoundTo(line) && state != State.WITNESSED) {
+            message.step(PledgeStep.END).pledge(id);
+        } else if (voucher() == line.peer) {
+            message.step(PledgeStep.REDEEM).pledge(line.owed);
+        } else if (isInNewLife() && line.owed != 0 && otherThan(line).isPresent(lastTurnNs)) {
+            message.step(PledgeStep.END).pledge(line.owed);
+        }
+    }
+
+    private void checkInvariants() {
+        boolean holdsAny = lines[0].held != 0 || lines[1].held != 0;
+        require(!holdsAny || self.isSound(), "a recovering replica holds a pledge");
+        if (state != State.FREE) {
+            Peer third = otherThan(holder).peer;
+            require(witness.pledge() == id, "its witness lacks its pledge");
+            require(!shuns(third) || !third.heard, "it has read a status from the peer that it shuns");
+            require(self.isSound() || state == State.WITNESSED, "a recovering replica has given a pledge");
+        }
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalStateException(otherwise);
+        }
+    }
+
+    private boolean isBoundTo(PledgeLine line) {
+        return state != State.FREE && line == holder;
+    }
+
+    private PledgeLine lineTo(Peer peer) {
+        return lines[lines[0].peer == peer ? 0 : 1];
+    }
+
+    private PledgeLine otherThan(PledgeLine line) {
+        return lines[lines[0] == line ? 1 : 0];
+    }
+
+    private static long markOf(PledgeLine line) {
+        return line.peer.site.ordinal() + 1L;
+    }
+
+    private static String kindOf(long keeperNonce) {
+        return keeperNonce == 0 ? "firm" : "soft";
+    }
+}

@@ -1,0 +1,142 @@
+package halyard.adapter;
+
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.Dials;
+import halyard.runtime.Duty;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.AskKeeperDecoder;
+import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.KeeperHelloEncoder;
+import halyard.shardprotocol.sbe.KeeperRulingEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.Ruling;
+import halyard.venue.Venue;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rules on the soft pledges of its own site's replicas. The first to ask about one decides whether it is broken or sealed,
+ * and all who ask later hear the same. It knows nothing else of them, and stores nothing: a pledge names this process.
+ */
+final class PledgeKeeper implements Duty {
+    private static final int MAX_FRAME_LENGTH = 4096;
+    private static final int QUESTION_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH + AskKeeperDecoder.BLOCK_LENGTH;
+    /** Past this it begins again under a new nonce, as if it had restarted. */
+    private static final int MAX_RULINGS = 1 << 16;
+
+    private final Venue venue;
+    private final Site site;
+    private final String post;
+    private final Address ownAddress;
+    private final Loop loop;
+    private final long timeoutNs;
+    private final List<Line> lines;
+    private final Long2ObjectHashMap<Ruling> rulings = new Long2ObjectHashMap<>();
+    private final MessageHeaderDecoder kind = new MessageHeaderDecoder();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final AskKeeperDecoder question = new AskKeeperDecoder();
+    private final KeeperRulingEncoder answer = new KeeperRulingEncoder();
+    private long nonce;
+
+    PledgeKeeper(Venue venue, Site site, String name, Address ownAddress, Loop loop) {
+        this.venue = venue;
+        this.site = site;
+        this.ownAddress = ownAddress;
+        this.loop = loop;
+        post = name + " " + ownAddress;
+        timeoutNs = venue.tuning().takeoverTimeoutNs();
+        nonce = loop.random().nextLong() | 1;
+        lines = IntStream.range(0, venue.shardCount()).mapToObj(Line::new).toList();
+    }
+
+    @Override
+    public long work(long nowNs) {
+        for (int i = 0; i < lines.size(); i++) {
+            lines.get(i).work(nowNs);
+        }
+        return nowNs + 2 * timeoutNs;
+    }
+
+    private Ruling rule(long keeper, long pledge, Ruling wanted) {
+        if (rulings.size() == MAX_RULINGS) {
+            rulings.clear();
+            nonce = loop.random().nextLong() | 1;
+        }
+        if (keeper != nonce || wanted == Ruling.NONE) {
+            return Ruling.NONE;
+        }
+        Ruling earlier = rulings.putIfAbsent(pledge, wanted);
+        return earlier == null ? wanted : earlier;
+    }
+
+    /** The link to one replica, which asks several times in each {@link #maxSilenceNs}. */
+    private final class Line implements LinkHandler {
+        private final long maxSilenceNs = 8 * timeoutNs;
+        private final int shard;
+        private final Dials dials;
+        private @Nullable Link open;
+        private long heardNs;
+
+        Line(int shard) {
+            this.shard = shard;
+            Address address = venue.route(site, venue.replicaAddress(shard, site));
+            dials = new Dials(() -> loop.connect(address, MAX_FRAME_LENGTH, this), 2 * timeoutNs, maxSilenceNs);
+        }
+
+        void work(long nowNs) {
+            if (open == null) {
+                dials.work(nowNs);
+            } else if (nowNs - heardNs > maxSilenceNs) {
+                open.close();
+            }
+        }
+
+        @Override
+        public void onOpen(Link link) {
+            dials.remove(link);
+            dials.closeAll();
+            open = link;
+            heardNs = loop.nanoTime();
+            boolean sharesMachine = venue.replicaAddress(shard, site).host().equals(ownAddress.host());
+            link.commit(new KeeperHelloEncoder()
+                    .wrapAndApplyHeader(link.claim(MAX_FRAME_LENGTH), 0, header)
+                    .venueId(venue.id())
+                    .shard(shard)
+                    .sharesMachine(sharesMachine ? Bool.YES : Bool.NO)
+                    .post(post)
+                    .limit());
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame, int length) {
+            if (length < QUESTION_LENGTH
+                    || kind.wrap(frame, 0).templateId() != AskKeeperDecoder.TEMPLATE_ID
+                    || question.wrapAndApplyHeader(frame, 0, kind).wantedRaw() > Ruling.SEALED.value()) {
+                link.close(); // A refusal, which the gateway's other links report.
+                return;
+            }
+            heardNs = loop.nanoTime();
+            Ruling ruling = rule(question.keeper(), question.pledge(), question.wanted());
+            link.commit(answer.wrapAndApplyHeader(link.claim(MAX_FRAME_LENGTH), 0, header)
+                    .keeper(nonce)
+                    .pledge(question.pledge())
+                    .ruling(ruling)
+                    .limit());
+        }
+
+        @Override
+        public void onClosed(Link link) {
+            dials.remove(link);
+            if (link.equals(open)) {
+                open = null;
+            }
+        }
+    }
+}

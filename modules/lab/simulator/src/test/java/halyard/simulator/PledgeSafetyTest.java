@@ -1,0 +1,279 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Site;
+import org.junit.jupiter.api.Test;
+
+/** Each story would lose an ack without one rule of pledges. The shard waits instead, and goes on when all three are back. */
+final class PledgeSafetyTest extends PledgeScenario {
+    @Test
+    void withoutAPledgeAnEmptyDiskWaits() {
+        isolate(west);
+        trade(north, 5);
+        north.losePower();
+        leaveOnly(north, west);
+
+        rebootEmpty(north);
+
+        assertStaysRecovering(north);
+    }
+
+    @Test
+    void aHolderThatRestartsWhileTheGiverIsDownVouchesForNothing() {
+        isolate(west);
+        awaitPledges(north, south);
+        south.tamper(FakeDisk::wipe);
+
+        restartProcess(north);
+        south.startIfDown();
+
+        assertStaysRecovering(south);
+    }
+
+    @Test
+    void aBoundReplicaNeitherVotesForTheThirdNorStands() {
+        isolate(west);
+        awaitPledges(north, south);
+        venue.gateway(Site.SOUTH).loop().pause();
+
+        leaveOnly(south, west);
+
+        assertHalted(west);
+        assertThat(timesLogged("leads epoch")).isOne();
+    }
+
+    @Test
+    void norCountsTheThirdsSyncs() {
+        isolate(west);
+        awaitPledges(north, south);
+        venue.gateway(Site.NORTH).loop().pause();
+        long knownFinal = journal(north).knownFinal();
+
+        leaveOnly(north, west);
+        send(north, 1);
+        assertNoAckFor(send(west, 1), 2 * SECOND);
+
+        assertThat(journal(north).knownFinal()).isEqualTo(knownFinal);
+    }
+
+    @Test
+    void aPeerThatLacksAnAckTakesNoPledge() {
+        isolate(west);
+        trade(north, 600);
+
+        loseTheDiskRightAfterAnOffer(north);
+
+        assertStaysRecovering(north);
+    }
+
+    @Test
+    void norOneThatLacksAPromise() {
+        assertThat(Operator.handOver(venue, venue.venue, north, Site.SOUTH)).isEmpty();
+        world.runFor(SECOND);
+        isolate(west);
+        south.replica().handOver();
+        runUntilLogged(south, "promises epoch 6");
+        block(north, south);
+        runUntilLogged(north, "leads epoch 6");
+        assertThat(journal(south).tip()).isEqualTo(journal(west).tip());
+
+        loseTheDiskRightAfterAnOffer(south);
+
+        assertStaysRecovering(south);
+    }
+
+    @Test
+    void anOfferOnALinkThatItsSenderGaveUpIsNotTaken() {
+        isolate(west);
+        south.losePower();
+
+        world.newLoop("straggler", Site.SOUTH.ordinal())
+                .connect(north.engine.node.addressOf(0), 1 << 20, new StragglingOffer(venue.venue));
+        runUntil("its status", SECOND, () -> journal(north).witness().peerLife(1) == StragglingOffer.LIFE);
+        world.runFor(100 * MS);
+
+        assertThat(north.holdsPledgeOf(Site.SOUTH)).isFalse();
+    }
+
+    @Test
+    void aVoteThatItsReplicaHasForgottenElectsNobody() {
+        isolate(west);
+        awaitPledges(north, south);
+        cut(north, south);
+        reboot(north);
+        world.runFor(2 * SECOND);
+        // West hears both, and stands. South, which holds North's pledge, never hears of that.
+        join(north, west);
+        world.runFor(SECOND);
+        join(south, west);
+        runUntilLogged(west, "hears south again");
+        block(west, south);
+        runUntilLogged(north, "promises epoch 5");
+        world.runFor(45 * MS);
+
+        cut(north, west);
+        north.tamperUnderWitness(FakeDisk::wipe);
+        join(north, south);
+        north.startIfDown();
+        trade(south, 1);
+        isolate(north);
+        south.tamperUnderWitness(FakeDisk::wipe);
+        join(south, west);
+        south.startIfDown();
+
+        runUntilLogged(south, "promises epoch 5");
+        runUntilLogged(west, "gives up epoch 5: too few promises");
+    }
+
+    @Test
+    void aBrokenPledgeHealsNothing() {
+        leaveNorthWithABrokenPledgeOfSouths();
+
+        rebootEmpty(south);
+
+        assertStaysRecovering(south);
+    }
+
+    @Test
+    void norDoesOneWhoseKeeperHasRestarted() {
+        leaveNorthWithABrokenPledgeOfSouths();
+
+        restartKeeperOf(south);
+        rebootEmpty(south);
+
+        assertStaysRecovering(south);
+    }
+
+    @Test
+    void aPledgeBindsTheNextProcess() {
+        isolate(west);
+        world.runFor(SECOND);
+        stopCleanly(south);
+
+        leaveOnly(south, west);
+        south.startIfDown();
+
+        assertHalted(south);
+        south.losePower();
+        leaveOnly(north, south);
+        rebootEmpty(south);
+        trade(north, 1);
+    }
+
+    @Test
+    void andTheLifeThatItHealed() {
+        isolate(west);
+        awaitPledges(north, south);
+        reboot(south);
+        runUntilLogged(south, "goes on by its pledge");
+
+        leaveOnly(south, west);
+
+        assertHalted(south);
+        assertThat(north.holdsPledgeOf(Site.SOUTH)).isTrue();
+    }
+
+    @Test
+    void aLifeThatRecoversFromBothFirstHasItEnded() {
+        isolate(north);
+        awaitPledges(south, west);
+        south.losePower();
+        network.heal();
+        trade(north, 1);
+        assertThat(west.holdsPledgeOf(Site.SOUTH)).isTrue();
+
+        south.startIfDown();
+        runUntilLogged(south, "has caught up");
+
+        assertThat(west.holdsPledgeOf(Site.SOUTH) && !south.isPledgedTo(Site.WEST))
+                .isFalse();
+    }
+
+    @Test
+    void aMachineThatTheGiverLeftIsNotConfirmedByTheThird() {
+        healOnAnotherMachineAndMoveBack();
+
+        south.startIfDown();
+
+        assertStaysRecovering(south);
+    }
+
+    @Test
+    void norFreedByANewKeeper() {
+        healOnAnotherMachineAndMoveBack();
+
+        restartKeeperOf(south);
+        south.startIfDown();
+
+        assertStaysRecovering(south);
+    }
+
+    @Test
+    void aNewTenantNeedsBothPeers() {
+        isolate(west);
+        awaitPledges(north, south);
+        south.loop().pause();
+
+        venue.seats.replace(Site.SOUTH);
+        north.engine.giveFile(venue.venue);
+        SimulatedReplica tenant = venue.replica(Site.SOUTH, 0);
+        // The site's keeper is the same process still, and would seal the pledge.
+        venue.gateway(Site.SOUTH).giveFile(venue.venue);
+
+        assertStaysRecovering(tenant);
+    }
+
+    @Test
+    void anOverrideThatReachesOnlyTheGiverFreesNothing() {
+        isolate(west);
+        awaitPledges(north, south);
+        venue.gateway(Site.SOUTH).loop().pause();
+        leaveOnly(south, west);
+        world.runFor(SECOND);
+
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        assertHalted(west);
+        assertThat(Operator.withdrawOverride(venue, south)).isZero();
+
+        assertHalted(west);
+        assertThat(south.isPledgedTo(Site.NORTH)).isTrue();
+    }
+
+    /** West is cut off until now. It gets the offer, but nothing that the giver would have sent next. */
+    private void loseTheDiskRightAfterAnOffer(SimulatedReplica giver) {
+        isolate(giver);
+        world.runFor(2 * SECOND);
+        slowSyncs(giver, 200 * MS);
+        join(giver, west);
+        runUntilLogged(giver, "gives west a soft pledge");
+        world.runFor(45 * MS);
+        rebootEmpty(giver);
+    }
+
+    /** South and West then ack orders that North never hears of, and North is left with South alone. */
+    private void leaveNorthWithABrokenPledgeOfSouths() {
+        isolate(west);
+        awaitPledges(north, south);
+        leaveOnly(south, west);
+        trade(south, 5);
+        south.losePower();
+        leaveOnly(north, south);
+        assertThat(north.holdsPledgeOf(Site.SOUTH)).isTrue();
+    }
+
+    /** West has heard only of the first machine's life, which lacks the latest acks. */
+    private void healOnAnotherMachineAndMoveBack() {
+        DiskTampering disks = newDisks();
+        isolate(west);
+        awaitPledges(north, south);
+        disks.move(south);
+        south.startIfDown();
+        trade(north, 10);
+        disks.move(south);
+        leaveOnly(south, west);
+    }
+}

@@ -1,0 +1,348 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Era;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import org.junit.jupiter.api.Test;
+
+/** What heals while a site is away, and what a pledge must not hold up. {@link PledgeSafetyTest} has what must wait. */
+final class PledgeTest extends PledgeScenario {
+    @Test
+    void noneIsGivenWhileAllThreeAreWellOrOnlyOneLinkIsCut() {
+        world.runFor(2 * SECOND);
+        cut(south, west);
+        world.runFor(3 * SECOND);
+        stopCleanly(south);
+
+        assertThat(timesLogged("pledge")).isZero();
+    }
+
+    @Test
+    void aBackupRebootsBesideItsPrimary() {
+        isolate(west);
+        awaitPledges(north, south);
+        long sequence = trade(north, 5).sequence();
+
+        reboot(south);
+
+        assertThat(trade(north, 1).sequence()).isEqualTo(sequence + 1);
+        assertThat(timesLogged("goes on by its pledge")).isOne();
+    }
+
+    @Test
+    void aPrimaryRebootsAndWestTakesOver() {
+        venue.losePower(Site.NORTH);
+        awaitPledges(south, west);
+        long sequence = trade(south, 5).sequence();
+
+        reboot(south);
+
+        assertThat(trade(west, 1).sequence()).isEqualTo(sequence + 1);
+        assertThat(west.isIn(Phase.PRIMARY)).isTrue();
+    }
+
+    @Test
+    void anOldDiskGetsWhatItLacks() {
+        isolate(west);
+        FakeDisk old = north.disk.copy();
+        awaitPledges(north, south);
+        long sequence = trade(north, 10).sequence();
+
+        restartWith(north, disk -> disk.restore(old));
+
+        assertThat(trade(south, 1).sequence()).isEqualTo(sequence + 1);
+    }
+
+    @Test
+    void anEmptyDiskCountsOnceItHasACheckpoint() {
+        isolate(west);
+        awaitPledges(north, south);
+        long sequence = trade(north, 600).sequence();
+        assertThat(journal(north).start()).isPositive();
+
+        rebootEmpty(south);
+        south.loop().setWorkerLatency("backfill", SECOND, SECOND);
+        runUntilLogged(south, "goes on by its pledge");
+
+        assertThat(trade(north, 1).sequence()).isEqualTo(sequence + 1);
+        assertThat(south.replica().note()).contains("older events to fetch");
+    }
+
+    @Test
+    void theTwoRebootInTurnAgainAndAgain() {
+        venue.losePower(Site.WEST);
+        long sequence = trade(north, 1).sequence();
+
+        for (SimulatedReplica replica : new SimulatedReplica[] {north, south, south, north, north}) {
+            awaitPledges(north, south);
+            rebootEmpty(replica);
+            assertThat(trade(north, 1).sequence()).isEqualTo(++sequence);
+            awaitRecovery(replica);
+        }
+    }
+
+    @Test
+    void aSecondRebootDuringTheFirstRecoveryHealsToo() {
+        isolate(west);
+        awaitPledges(north, south);
+        rebootEmpty(south);
+        runUntil("part of the journal", 2 * SECOND, () -> journal(south).end() > 0);
+
+        reboot(south);
+
+        trade(north, 1);
+    }
+
+    @Test
+    void aCleanStopOutlastsTheLossOfTheWholeSitesPower() {
+        isolate(west);
+        long sequence = trade(north, 5).sequence();
+        world.runFor(400 * MS);
+
+        stopCleanly(north);
+        venue.losePower(Site.NORTH);
+        world.runFor(5 * SECOND);
+        rebootEmpty(north);
+
+        assertThat(trade(south, 1).sequence()).isEqualTo(sequence + 1);
+        assertThat(timesLogged("hands epoch")).isOne();
+    }
+
+    @Test
+    void soDoesAFailedWrite() {
+        endKeeperOf(south);
+        isolate(west);
+        world.runFor(SECOND);
+        south.failDisk(true);
+        send(north, 1);
+        runUntil("South's stop", SECOND, () -> !south.isUp());
+
+        rebootEmpty(south);
+
+        trade(north, 1);
+        assertThat(timesLogged("holds south's firm pledge")).isOne();
+    }
+
+    @Test
+    void aHandoverBetweenTheTwoKeepsTheirPledges() {
+        isolate(west);
+        awaitPledges(north, south);
+
+        assertThat(Operator.handOver(venue, venue.venue, north, Site.WEST)).contains("west is down");
+        assertThat(Operator.handOver(venue, venue.venue, north, Site.SOUTH)).isEmpty();
+        runUntil("South's epoch", SECOND, () -> south.isIn(Phase.PRIMARY));
+        assertThat(timesLogged("is free of its pledge")).isZero();
+        reboot(south);
+
+        trade(north, 1);
+    }
+
+    @Test
+    void aHolderWhoseProcessRestartsTakesThePledgeAgain() {
+        isolate(west);
+        awaitPledges(north, south);
+
+        restartProcess(north);
+        trade(south, 1);
+        awaitPledge(south, north);
+        reboot(south);
+
+        trade(north, 1);
+    }
+
+    @Test
+    void aNewKeeperGetsANewPledge() {
+        isolate(west);
+        awaitPledges(north, south);
+
+        endKeeperOf(south);
+        assertThat(north.holdsPledgeOf(Site.SOUTH)).isFalse();
+        venue.gateway(Site.SOUTH).startIfDown();
+        awaitPledge(south, north);
+        reboot(south);
+
+        trade(north, 1);
+    }
+
+    @Test
+    void bothEndWhenTheThirdIsBack() {
+        isolate(west);
+        awaitPledges(north, south);
+
+        network.heal();
+        runUntil("West's return", 2 * SECOND, () -> west.isIn(Phase.BACKUP));
+        world.runFor(100 * MS);
+
+        assertThat(venue.replicas).allSatisfy(replica -> {
+            assertThat(replica.replica().pledges().pledgedTo()).isNull();
+            assertThat(replica.replica().pledges().holdsPledgeOf()).isNull();
+        });
+    }
+
+    @Test
+    void northDiesAsSouthReturns() {
+        isolate(south);
+        awaitPledges(north, west);
+        long sequence = trade(north, 20).sequence();
+
+        venue.losePower(Site.NORTH);
+        network.heal();
+
+        assertThat(trade(west, 1).sequence()).isEqualTo(sequence + 1);
+        assertThat(timesLogged("its keeper has broken it")).isOne();
+    }
+
+    @Test
+    void theSameThoughWestsProcessRestartsToo() {
+        isolate(south);
+        awaitPledges(north, west);
+
+        venue.losePower(Site.NORTH);
+        restartProcess(west);
+        network.heal();
+
+        trade(west, 1);
+    }
+
+    @Test
+    void theSameThoughWestsKeeperRestartsToo() {
+        isolate(south);
+        awaitPledges(north, west);
+
+        venue.losePower(Site.NORTH);
+        restartKeeperOf(west);
+        network.heal();
+
+        trade(south, 1);
+    }
+
+    @Test
+    void aKeeperThatIsLostLaterThanTheHolderIsNotMissed() {
+        isolate(south);
+        awaitPledges(north, west);
+
+        venue.losePower(Site.NORTH);
+        world.runFor(2 * SECOND);
+        endKeeperOf(west);
+        network.heal();
+
+        trade(south, 1);
+    }
+
+    @Test
+    void aHolderThatStopsCleanlyFreesItsPeerFirst() {
+        isolate(south);
+        awaitPledges(north, west);
+        venue.gateway(Site.WEST).loop().pause();
+
+        stopCleanly(north);
+        network.heal();
+
+        trade(south, 1);
+        assertThat(timesLogged("is free of its pledge: north has let go")).isOne();
+    }
+
+    @Test
+    void aFirmPledgeEndsOnceItsGiverIsBack() {
+        isolate(west);
+        world.runFor(SECOND);
+        stopCleanly(south);
+        south.startIfDown();
+        awaitPledge(south, north);
+
+        venue.losePower(Site.NORTH);
+        network.heal();
+
+        trade(south, 1);
+    }
+
+    @Test
+    void aFirmPledgeWhoseHolderIsLostHaltsUntilAnyEngineIsInItsSeat() {
+        long sequence = haltUnderSouthsFirmPledge();
+
+        rebootEmpty(north);
+
+        assertThat(trade(south, 1).sequence()).isGreaterThan(sequence);
+    }
+
+    @Test
+    void orUntilAnOperatorResumesWithoutIt() {
+        long sequence = haltUnderSouthsFirmPledge();
+
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+
+        SimulatedClient.Answer answer = trade(south, 1);
+        assertThat(answer.sequence()).isGreaterThan(sequence);
+        assertThat(Era.of(answer.epoch())).isOne();
+        north.tamper(FakeDisk::wipe);
+    }
+
+    @Test
+    void anOverrideFreesAGiverWhoseHolderAndKeeperAreBothLost() {
+        isolate(west);
+        awaitPledges(north, south);
+        venue.losePower(Site.NORTH);
+        endKeeperOf(south);
+        network.heal();
+        assertHalted(west);
+
+        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+
+        assertThat(Era.of(trade(west, 1).epoch())).isOne();
+        assertThat(timesLogged("an operator has left north out")).isOne();
+        north.tamper(FakeDisk::wipe);
+    }
+
+    @Test
+    void recoverGoesOnFromAGiverWhoseHolderIsGoneForGood() {
+        venue.losePower(Site.SOUTH);
+        awaitPledges(north, west);
+        venue.acceptLoss();
+        venue.losePower(Site.NORTH);
+        endKeeperOf(west);
+        north.tamper(FakeDisk::wipe);
+        rebootEmpty(south);
+        world.runFor(SECOND);
+
+        assertThat(Operator.recover(venue, west, Site.NORTH)).isEmpty();
+        assertThat(Operator.recover(venue, south, Site.NORTH)).isEmpty();
+
+        runUntil("the new era", 5 * SECOND, () -> south.isServing() && west.isServing());
+        assertThat(Era.of(west.replica().epoch())).isOne();
+    }
+
+    @Test
+    void aPeerRebootsWhileAReplacedSiteHasYetToStart() {
+        venue.losePower(Site.WEST);
+        venue.seats.replace(Site.WEST);
+        venue.replica(Site.WEST, 0).losePower();
+        venue.seats.giveLatestFileToAll();
+        awaitPledges(north, south);
+
+        rebootEmpty(south);
+
+        trade(north, 1);
+    }
+
+    private long haltUnderSouthsFirmPledge() {
+        isolate(west);
+        long sequence = trade(north, 5).sequence();
+        world.runFor(SECOND);
+        stopCleanly(south);
+        north.losePower();
+        south.startIfDown();
+        network.heal();
+
+        assertHalted(south);
+        assertThat(south.replica().note()).startsWith("halted: south is pledged to north, which is away");
+        assertThat(west.replica().note()).isEqualTo(south.replica().note());
+        return sequence;
+    }
+}
