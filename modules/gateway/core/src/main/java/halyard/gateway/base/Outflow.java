@@ -28,9 +28,13 @@ public final class Outflow {
         return client.backlog();
     }
 
-    /** Whether streams must stop for now. */
+    /** The backlog above which streams must stop for now. */
+public int streamLimit() {
+return settings.streamBacklogBytes();
+}
+
     public boolean isBackedUp() {
-        return client.backlog() > settings.streamBacklogBytes();
+        return client.backlog() > streamLimit();
     }
 
     /** Whether streams may go on again. */

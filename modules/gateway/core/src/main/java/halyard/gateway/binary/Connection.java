@@ -1,5 +1,6 @@
 package halyard.gateway.binary;
 
+import java.util.ArrayList;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.events.EventReader;
 import halyard.gateway.base.Deadline;
@@ -17,7 +18,6 @@ import halyard.orders.SessionKey;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.venue.Instrument;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -42,7 +42,9 @@ final class Connection extends EncodingClient implements LinkHandler {
     private List<Cursor> logonCursors = List.of();
     private long heardNs;
 
-    private final ArrayDeque<List<Instrument>> untold = new ArrayDeque<>(0);
+    /** Null while there are none, which spares each frame a cache miss. */
+private @Nullable List<List<Instrument>> untold;
+
     private boolean hasPolled;
     private boolean closed;
 
@@ -261,7 +263,8 @@ final class Connection extends EncodingClient implements LinkHandler {
         if (link instanceof HeldLink) {
             return; // The logon's answer will have them.
         }
-        untold.add(moved == null ? instruments : moved.newAmong(instruments));
+        untold = untold == null ? new ArrayList<>(1) : untold;
+untold.add(moved == null ? instruments : moved.newAmong(instruments));
         if (session == null || session.feed.isSubscribed() || session.queries.areUnderWay()) {
             tellNewListings();
         } else if (untold.size() == 1) {
@@ -269,11 +272,17 @@ final class Connection extends EncodingClient implements LinkHandler {
         }
     }
 
-    @Override
+@Override
     int tellNewListings() {
+        List<List<Instrument>> listings = untold;
+        if (listings == null) {
+            return 0;
+        }
+        untold = null;
         int count = 0;
-        for (List<Instrument> listed; !closed && (listed = untold.poll()) != null; count += listed.size()) {
-            server.sessions.listed(link, listed);
+        for (int i = 0; !closed && i < listings.size(); i++) {
+            server.sessions.listed(link, listings.get(i));
+            count += listings.get(i).size();
         }
         return count;
     }

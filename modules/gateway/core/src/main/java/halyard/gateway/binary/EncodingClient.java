@@ -1,5 +1,7 @@
 package halyard.gateway.binary;
 
+import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
+import org.agrona.DirectBuffer;
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.events.EventReader;
 import halyard.gateway.orders.IdTexts;
@@ -45,6 +47,12 @@ abstract class EncodingClient implements Client {
     @Override
     public int backlog() {
         return link.backlog();
+    }
+
+    @Override
+    public long warm() {
+        DirectBuffer room = link.claim(Frames.ROOM);
+        return room.getByte(0) + room.getByte(CACHE_LINE_LENGTH) + room.getByte(2 * CACHE_LINE_LENGTH) + sender.graceMs + sender.tickedNs;
     }
 
     @Override

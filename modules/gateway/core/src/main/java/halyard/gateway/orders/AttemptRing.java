@@ -1,5 +1,6 @@
 package halyard.gateway.orders;
 
+import org.agrona.BitUtil;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
@@ -59,6 +60,9 @@ final class AttemptRing {
     private long first = FIRST_NUMBER;
     private long end = FIRST_NUMBER;
     private int epoch;
+
+@SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+private long loaded;
 
     AttemptRing(int mostRecords) {
         maxCapacity = Integer.highestOneBit(Math.max(1, mostRecords));
@@ -151,6 +155,16 @@ final class AttemptRing {
         while (first < end && senders[placeOf(first)] == null) {
             first++;
         }
+    }
+
+    /** Loads the first records, so that their cache misses overlap. */
+    void warm(int count) {
+        long sum = 0;
+        for (long number = first; number < Math.min(end, first + count); number++) {
+            int start = placeOf(number) * RECORD_BYTES;
+            sum += field(number, REQUEST) + bytes.getByte(start) + bytes.getByte(start + BitUtil.CACHE_LINE_LENGTH);
+        }
+        loaded = sum;
     }
 
     /** Whether the event that starts there is of the first record's action. */

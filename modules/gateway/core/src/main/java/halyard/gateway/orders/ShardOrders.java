@@ -149,7 +149,12 @@ public final class ShardOrders {
         }
     }
 
-    /** Hears each step of the live stream, which lies in the buffer from {@code start}, before its reports go. */
+    /** So many steps of the live stream are about to be read. */
+public void warm(int steps) {
+dispatch.attempts.ring.warm(steps);
+}
+
+/** Hears each step of the live stream, which lies in the buffer from {@code start}, before its reports go. */
     public void beforeReports(EventReader event, DirectBuffer buffer, int start) {
         acks.beforeReports(event, buffer, start);
     }

@@ -59,7 +59,11 @@ final class Audience {
         }
     }
 
-    /** The first of them. The others are its {@link Reader#sibling}s. */
+    int sessionCount() {
+return reportsBySession.size();
+}
+
+/** The first of them. The others are its {@link Reader#sibling}s. */
     @Nullable
     Reader reportsOf(int session) {
         return reportsBySession.get(session);

@@ -28,6 +28,7 @@ public final class Reader {
     public final Caller caller;
     final StreamListener client;
     final Recipient recipient;
+private final OwnRequests requests;
     final boolean isFeed;
     /** The feed's instruments on this shard. Null means all. */
     public final int @Nullable [] instruments;
@@ -94,6 +95,7 @@ public final class Reader {
     Reader sibling;
 
     private final int shard;
+private final int backlogLimit;
     private @Nullable Consumer<String> onRefused;
     private long ackedPosition = Position.NONE;
     // The last position that a read of history failed at, and when one first did.
@@ -105,6 +107,8 @@ public final class Reader {
         this.recipient = recipient;
         caller = recipient.caller;
         client = recipient.client;
+requests = recipient.requests;
+backlogLimit = caller.outflow.streamLimit();
         this.shard = shard;
         this.isFeed = isFeed;
         this.instruments = instruments;
@@ -204,6 +208,12 @@ public final class Reader {
     }
 
     boolean lacks(long position, long blockOffset) {
+    /** As {@code Outflow.isBackedUp}, without the cache miss. */
+boolean isBackedUp() {
+return client.backlog() > backlogLimit;
+}
+
+boolean lacks(long position, long blockOffset) {
         return position > place().position() && blockOffset >= place().offset();
     }
 
@@ -234,7 +244,7 @@ public final class Reader {
     void tellAck(EventReader event) {
         if (event.beginsAnswer()) {
             ackedPosition = event.position;
-            recipient.requests.onAck(shard, event);
+            requests.onAck(shard, event);
         } else {
             client.onAck(event, false);
         }

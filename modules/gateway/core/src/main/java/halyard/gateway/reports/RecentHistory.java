@@ -1,5 +1,6 @@
 package halyard.gateway.reports;
 
+import org.jspecify.annotations.Nullable;
 import halyard.events.EventBlock;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
@@ -23,6 +24,7 @@ final class RecentHistory {
     private final ArrayDeque<Slice> slices = new ArrayDeque<>();
     private final int sliceBytes;
     private final int sliceCount;
+private @Nullable Slice newest;
 
     RecentHistory(int capacity) {
         sliceBytes = Math.max(EventBlock.MAX_LENGTH, Math.min(MAX_SLICE_BYTES, capacity / 2));
@@ -32,12 +34,13 @@ final class RecentHistory {
     /** Adds the block that {@code live} is about to read. */
     void append(DirectBuffer buffer, int block, Scan live) {
         int length = EventBlock.length(buffer, block);
-        Slice slice = slices.peekLast();
+        Slice slice = newest;
         if (slice == null || slice.length + length > sliceBytes) {
             slice = slices.size() < sliceCount ? new Slice(sliceBytes, live.place()) : slices.remove();
             slice.start = live.place();
             slice.length = 0;
             slices.add(slice);
+newest = slice;
         }
         slice.blocks.putBytes(slice.length, buffer, block, length);
         slice.length += length;

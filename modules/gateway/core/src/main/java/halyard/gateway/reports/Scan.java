@@ -28,12 +28,16 @@ public final class Scan {
         /** Hears each step, before its reports go. */
         default void beforeReports(EventReader event, DirectBuffer buffer, int start) {}
 
+        /** So many steps are about to be read. See {@link Lookahead}. */
+        default void warm(int steps) {}
+
         /** Hears each event but an epoch's start, after its reports have gone. */
         void onEvent(EventReader event, DirectBuffer buffer, int start);
     }
 
     private final Audience audience = new Audience();
-    private final GroupReader group = new GroupReader();
+    private final Lookahead lookahead = new Lookahead(audience);
+private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
     private final Consumer<StreamListener> tellCut = client -> client.onCut(event);
     private final UpdateBuilder builder = new UpdateBuilder();
@@ -118,7 +122,8 @@ public final class Scan {
     }
 
     void read(DirectBuffer buffer, int block) {
-        event.wrapBlock(buffer, block);
+        observer.warm(lookahead.warm(buffer, block));
+event.wrapBlock(buffer, block);
         for (int start = nextStart(); group.next(); start = nextStart()) {
             if (PublicEvents.isSequenced(event)) {
                 if (event.kind == EventKind.ACTION) {
@@ -328,7 +333,7 @@ public final class Scan {
     }
 
     private void checkBacklog(Reader reader) {
-        if (!reader.backedUp && reader.caller.outflow.isBackedUp()) {
+        if (!reader.backedUp && reader.isBackedUp()) {
             reader.backedUp = true;
             backedUp.add(reader);
         }

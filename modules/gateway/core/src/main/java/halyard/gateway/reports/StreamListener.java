@@ -1,5 +1,6 @@
 package halyard.gateway.reports;
 
+import halyard.gateway.base.RequestListener;
 import halyard.events.EventReader;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.uplink.GroupReader;
@@ -8,12 +9,17 @@ import halyard.orders.FeedNotice;
 import halyard.orders.StatusChange;
 
 /** Hears a session's reports and public feed, in the order of each shard's history. */
-public interface StreamListener {
+public interface StreamListener extends RequestListener {
     /**
      * The final answer to {@code event.action}, or a cancel or trigger that the venue made, which has no client ID. A repeat is
      * outside the session's stream of reports. A quote's offer always comes here, after its bid's ack and fills.
      */
     void onAck(EventReader event, boolean repeat);
+
+    /** Reports will follow in a moment. It may load what they will need, and returns some of that so that the loads are kept. */
+    default long warm() {
+        return 0;
+    }
 
     /** One party's side of {@code event.fill}. */
     void onFill(EventReader event, OwnFill own, boolean repeat);

@@ -58,6 +58,16 @@ public final class GuardedClient implements Client {
     }
 
     @Override
+    public long warm() {
+        try {
+            return failed ? 0 : client.warm();
+        } catch (RuntimeException failure) {
+            fail(failure);
+            return 0;
+        }
+    }
+
+    @Override
     public long responsiveForNs() {
         try {
             return client.responsiveForNs();

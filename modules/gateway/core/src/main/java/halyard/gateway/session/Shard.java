@@ -302,7 +302,12 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
-    public void beforeReports(EventReader event, DirectBuffer buffer, int start) {
+public void warm(int steps) {
+orders.warm(steps);
+}
+
+@Override
+public void beforeReports(EventReader event, DirectBuffer buffer, int start) {
         orders.beforeReports(event, buffer, start);
     }
 
