@@ -29,9 +29,9 @@ public final class Outflow {
     }
 
     /** The backlog above which streams must stop for now. */
-public int streamLimit() {
-return settings.streamBacklogBytes();
-}
+    public int streamLimit() {
+        return settings.streamBacklogBytes();
+    }
 
     public boolean isBackedUp() {
         return client.backlog() > streamLimit();

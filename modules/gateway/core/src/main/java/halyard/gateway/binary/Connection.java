@@ -1,6 +1,5 @@
 package halyard.gateway.binary;
 
-import java.util.ArrayList;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.events.EventReader;
 import halyard.gateway.base.Deadline;
@@ -18,14 +17,38 @@ import halyard.orders.SessionKey;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.venue.Instrument;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's link, from its logon to its end. It turns frames into calls on its session. */
-final class Connection extends EncodingClient implements LinkHandler {
+final class Connection extends EncodingClient implements LinkHandler, Requester {
+    /** Where a logon has been placed. */
+    enum Placed {
+        /** On this thread, which keeps the session until it is {@linkplain Host#release released}. */
+        HERE,
+        ELSEWHERE,
+        TOO_OFTEN
+    }
+
+    /** Its thread's server, which knows the other threads. */
+    interface Host {
+        /** If the session is another thread's, the link goes there with the logon that is being read. */
+        Placed place(int session, Link link, Arrival arrival);
+
+        void release(int session);
+
+        /** Returns whether the link has gone, with the frame being read, to a thread that serves feeds. */
+        boolean passToFeeds(Link link, Logon logon);
+
+        /** It has logged on, or ended. */
+        void forgetStranger(Connection connection);
+    }
+
+    static final int MAX_FRAME_LENGTH = 64 << 10;
+
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
 
     /** Rejects are cheap, and a connection's cancels wait behind them. */
@@ -35,15 +58,16 @@ final class Connection extends EncodingClient implements LinkHandler {
     private static final int FILLED_READ_BYTES = 64 << 10;
 
     private final SocketQueue queue = new SocketQueue();
+    private final Host host;
     private final Arrival arrival;
     private final @Nullable Subscriber moved;
-    private RequestReader.@Nullable Logon logon;
+    private @Nullable Logon logon;
     private @Nullable Session session;
     private List<Cursor> logonCursors = List.of();
     private long heardNs;
 
     /** Null while there are none, which spares each frame a cache miss. */
-private @Nullable List<List<Instrument>> untold;
+    private @Nullable List<List<Instrument>> untold;
 
     private boolean hasPolled;
     private boolean closed;
@@ -53,21 +77,22 @@ private @Nullable List<List<Instrument>> untold;
 
     private int readBytes;
 
-    Connection(BinaryServer server, Link link, Arrival arrival) {
-        super(server, link);
+    Connection(Port port, Host host, Link link, Arrival arrival) {
+        super(port, link);
+        this.host = host;
         this.arrival = arrival;
         moved = arrival.subscriber();
-        heardNs = server.core.awakeNs();
+        heardNs = port.core.awakeNs();
     }
 
     long silenceNs() {
-        return server.core.awakeNs() - heardNs;
+        return port.core.awakeNs() - heardNs;
     }
 
-    /** Whether an order that is read now must be offered to {@link #sheds}. */
-    boolean isBehind() {
-        long awakeNs = server.core.awakeNs();
-        boolean sheds = queue.sheds(link.inputSinceNs(), awakeNs, server.core.busyNs());
+    @Override
+    public boolean isBehind() {
+        long awakeNs = port.core.awakeNs();
+        boolean sheds = queue.sheds(link.inputSinceNs(), awakeNs, port.core.busyNs());
         int wanted = sheds ? SHEDDING_READ_BYTES : queue.isFilled(awakeNs) ? FILLED_READ_BYTES : 0;
         if (wanted != readBytes) {
             readBytes = wanted;
@@ -77,13 +102,14 @@ private @Nullable List<List<Instrument>> untold;
     }
 
     /**
-     * Returns whether the order is done with. One that is read before its deadline shows that the queue is short enough for
+     * One that is read before its deadline shows that the queue is short enough for
      * its client, and a resubmission may have been sent past its own. No resubmission is rejected here: looking it up costs
      * as much as sequencing it, and only the latter keeps it from coming back.
      */
-    boolean sheds(long request, boolean resubmission, long deadlineNs) {
-        boolean mayBeLate = resubmission ? deadlineNs == 0 : deadlineNs <= server.loop.nanoTime();
-        if (mayBeLate && queue.isOverrun(server.core.busyNs())) {
+    @Override
+    public boolean sheds(long request, boolean resubmission, long deadlineNs) {
+        boolean mayBeLate = resubmission ? deadlineNs == 0 : deadlineNs <= port.loop.nanoTime();
+        if (mayBeLate && queue.isOverrun(port.core.busyNs())) {
             close(CloseCode.UNAVAILABLE, SocketQueue.OVERRUN);
         } else if (!resubmission) {
             Objects.requireNonNull(session).shed(request);
@@ -91,28 +117,27 @@ private @Nullable List<List<Instrument>> untold;
         return closed || !resubmission;
     }
 
-    RiskFrames risk() {
+    @Override
+    public RiskFrames risk() {
         return new RiskFrames(Objects.requireNonNull(session).risk, () -> link);
     }
 
-    Deadline stamp(Deadline deadline) {
-        return deadline.stamp(link.inputSinceNs(), server.loop.recentNanoTime(), false);
+    @Override
+    public Deadline stamp(Deadline deadline) {
+        return deadline.stamp(link.inputSinceNs(), port.loop.recentNanoTime(), false);
     }
 
-    /** Returns whether the link has gone, with the frame being read, to a thread that serves feeds. */
-    boolean leavesForFeed() {
-        PoolThread<BinaryServer> worker = server.feeds == null ? null : server.feeds.nextWorker();
-        if (worker == null) {
-            return false;
+    @Override
+    public boolean leavesForFeed() {
+        boolean leaves = host.passToFeeds(link, Objects.requireNonNull(logon));
+        if (leaves) {
+            end();
         }
-        Arrival subscriber = Arrival.of(new Subscriber(
-                Objects.requireNonNull(logon), server.core.instruments().all()));
-        link.detach().attach(worker.loop(), arrived -> worker.server().take(arrived, subscriber));
-        end();
-        return true;
+        return leaves;
     }
 
-    void close(CloseCode cause, String reason) {
+    @Override
+    public void close(CloseCode cause, String reason) {
         if (!closed) {
             // Cuts have to follow an answer to the logon.
             boolean isRefused = session != null && session.start.mayBeRefused() && cause != CloseCode.BAD_CURSOR;
@@ -120,7 +145,7 @@ private @Nullable List<List<Instrument>> untold;
                 link = held.link;
             }
             onHoldEnded();
-            server.sessions.close(link, cause, reason);
+            port.sessions.close(link, cause, reason);
             link.close();
             end();
         }
@@ -131,47 +156,49 @@ private @Nullable List<List<Instrument>> untold;
         try {
             read(frame, length);
         } catch (RuntimeException failure) {
-            server.core.recoverFrom(failure);
+            port.core.recoverFrom(failure);
             close(CloseCode.UNAVAILABLE, "the gateway had an internal error");
         }
     }
 
     private void read(DirectBuffer frame, int length) {
+        if (session != null && length > 0) {
+            // In a crowd each is a cache miss, and here they overlap.
+            port.loaded = session.warm() + queue.warm() + frame.getByte(length - 1);
+        }
 
-        if (closed || (session == null && moved != null && server.earlyLogons.holds(link, arrival, false))) {
+        if (closed || (session == null && moved != null && port.earlyLogons.holds(link, arrival, false))) {
             end();
             return;
         }
         if (session == null && moved != null && !logOn(moved.logon)) {
             return;
         }
-        heardNs = server.core.awakeNs();
-        RequestReader requests = server.requests;
-        String problem = requests.wrap(frame, length);
+        heardNs = port.core.awakeNs();
+        RequestFrame request = port.requests.latest;
+        String problem = request.wrap(frame, length);
         if (problem != null) {
             close(CloseCode.MALFORMED, problem);
-        } else if (requests.isLogon() != (session == null)) {
+        } else if (request.isLogon() != (session == null)) {
             close(CloseCode.MALFORMED, "Logon must be the first frame, and only the first");
         } else if (session == null) {
-            onLogon(requests.logon());
-        } else if (link.backlog() > server.settings.clientBacklogBytes()) {
+            onLogon(Logon.read(request));
+        } else if (link.backlog() > port.settings.clientBacklogBytes()) {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
             session.onInput(link.inputSinceNs());
-            if (requests.isPoll() || hasPolled) {
-                hasPolled = requests.isPoll();
+            if (request.isPoll() || hasPolled) {
+                hasPolled = request.isPoll();
                 session.timer.onInput(hasPolled && !session.feed.isSubscribed());
             }
             tellNewListings();
-            requests.dispatch(session, this);
+            port.requests.dispatch(session, this);
         }
     }
 
     @Override
     public void onOversizedFrame(Link from, long length) {
-        close(
-                CloseCode.MALFORMED,
-                "a frame of " + length + " bytes is over the limit of " + BinaryServer.MAX_FRAME_LENGTH);
+        close(CloseCode.MALFORMED, "a frame of " + length + " bytes is over the limit of " + MAX_FRAME_LENGTH);
     }
 
     @Override
@@ -184,14 +211,14 @@ private @Nullable List<List<Instrument>> untold;
 
     private void end() {
         if (!closed && session != null) {
-            server.places.release(session.firmId());
+            port.places.release(session.firmId());
         }
         closed = true;
         if (claimedKey != 0) {
-            server.thread.release(claimedKey);
+            host.release(claimedKey);
             claimedKey = 0;
         }
-        server.forgetStranger(this);
+        host.forgetStranger(this);
         if (session != null) {
             session.close();
         }
@@ -199,7 +226,7 @@ private @Nullable List<List<Instrument>> untold;
 
     @Override
     public Meters meters() {
-        return server.thread.meters();
+        return port.meters;
     }
 
     @Override
@@ -211,9 +238,10 @@ private @Nullable List<List<Instrument>> untold;
         }
     }
 
-    void sendHeartbeat() {
+    @Override
+    public void sendHeartbeat() {
         if (!(link instanceof HeldLink)) {
-            server.sessions.heartbeat(link, Objects.requireNonNull(session), server.core, silenceNs());
+            port.sessions.heartbeat(link, Objects.requireNonNull(session), port.core, silenceNs());
         }
     }
 
@@ -264,15 +292,15 @@ private @Nullable List<List<Instrument>> untold;
             return; // The logon's answer will have them.
         }
         untold = untold == null ? new ArrayList<>(1) : untold;
-untold.add(moved == null ? instruments : moved.newAmong(instruments));
+        untold.add(moved == null ? instruments : moved.newAmong(instruments));
         if (session == null || session.feed.isSubscribed() || session.queries.areUnderWay()) {
             tellNewListings();
         } else if (untold.size() == 1) {
-            server.newListings.add(this);
+            port.newListings.add(this::tellNewListings);
         }
     }
 
-@Override
+    @Override
     int tellNewListings() {
         List<List<Instrument>> listings = untold;
         if (listings == null) {
@@ -281,7 +309,7 @@ untold.add(moved == null ? instruments : moved.newAmong(instruments));
         untold = null;
         int count = 0;
         for (int i = 0; !closed && i < listings.size(); i++) {
-            server.sessions.listed(link, listings.get(i));
+            port.sessions.listed(link, listings.get(i));
             count += listings.get(i).size();
         }
         return count;
@@ -295,7 +323,7 @@ untold.add(moved == null ? instruments : moved.newAmong(instruments));
     @Override
     public void onEnded(EndCause cause, String reason) {
         if (cause == EndCause.BAD_CURSOR) {
-            server.core.rewindsOf(logonCursors).forEach(rewind -> server.sessions.cut(link, rewind));
+            port.core.rewindsOf(logonCursors).forEach(rewind -> port.sessions.cut(link, rewind));
         }
         close(codeOf(cause), reason);
     }
@@ -310,9 +338,9 @@ untold.add(moved == null ? instruments : moved.newAmong(instruments));
         };
     }
 
-    private void onLogon(RequestReader.Logon asked) {
-        Login login = server.core.logins().findForSession(asked.key(), asked.session());
-        if (server.earlyLogons.holds(link, arrival, asked.session() != 0)) {
+    private void onLogon(Logon asked) {
+        Login login = port.core.logins().findForSession(asked.key(), asked.session());
+        if (port.earlyLogons.holds(link, arrival, asked.session() != 0)) {
             end();
         } else if (login == null) {
             refuseKey(asked.key());
@@ -326,23 +354,20 @@ untold.add(moved == null ? instruments : moved.newAmong(instruments));
 
     /** Returns whether the session is another thread's. The link has then gone there with its logon, or is closed. */
     private boolean leavesForWorker(int key) {
-        PoolThread<BinaryServer> worker = server.thread.claim(key);
-        if (worker.equals(server.thread)) {
+        Placed placed = host.place(key, link, arrival);
+        if (placed == Placed.HERE) {
             claimedKey = key;
-            return false;
-        }
-        Function<Link, LinkHandler> acceptor = arrived -> worker.server().take(arrived, arrival);
-        if (!server.thread.passLogon(SessionKey.firm(key), key, link::detach, worker, acceptor)) {
+        } else if (placed == Placed.TOO_OFTEN) {
             close(CloseCode.UNAVAILABLE, PoolThread.TOO_OFTEN);
         }
-        return true;
+        return placed != Placed.HERE;
     }
 
     /** Returns whether a session has opened. */
-    private boolean logOn(RequestReader.Logon logon) {
-        Login login = server.core.logins().findForSession(logon.key(), logon.session());
+    private boolean logOn(Logon logon) {
+        Login login = port.core.logins().findForSession(logon.key(), logon.session());
         logonCursors = logon.cursors();
-        String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
+        String cursorProblem = Cursor.problem(logon.cursors(), port.shardCount);
         String bar = login == null ? null : login.barToSession(logon.session());
         if (login == null) {
             refuseKey(logon.key());
@@ -350,20 +375,20 @@ untold.add(moved == null ? instruments : moved.newAmong(instruments));
             close(CloseCode.BAD_KEY, bar);
         } else if (cursorProblem != null) {
             close(CloseCode.BAD_CURSOR, cursorProblem);
-        } else if (moved == null && server.earlyLogons.isTooEarly(logon.session() != 0)) {
+        } else if (moved == null && port.earlyLogons.isTooEarly(logon.session() != 0)) {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
-        } else if (!server.places.hasRoomFor(login.firm().id())) {
+        } else if (!port.places.hasRoomFor(login.firm().id())) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else {
             this.logon = logon;
-            server.forgetStranger(this);
+            host.forgetStranger(this);
             link.setOwner(login.firm().id());
-            session = server.core.open(login, logon.session(), logon.cursors(), this);
-            server.places.take(login.firm().id());
+            session = port.core.open(login, logon.session(), logon.cursors(), this);
+            port.places.take(login.firm().id());
             sender = session;
             session.nameProgram(logon.programName());
             session.tenure.begin(logon.claim());
-            if (logon.listingDigest() == 0 && moved == null && !server.core.hasListingsToTell()) {
+            if (logon.listingDigest() == 0 && moved == null && !port.core.hasListingsToTell()) {
                 session.start.awaitListings();
             }
             if (session.start.isHeld()) {
@@ -379,14 +404,14 @@ untold.add(moved == null ? instruments : moved.newAmong(instruments));
     private void accept(Session opened) {
         opened.tenure.onAnswer();
         if (moved == null) {
-            server.sessions.accept(link, server.core.wallMicros(), Objects.requireNonNull(logon), opened);
+            port.sessions.accept(link, port.core.wallMicros(), Objects.requireNonNull(logon), opened);
         } else {
-            onListed(server.core.instruments().all());
+            onListed(port.core.instruments().all());
         }
     }
 
     private void refuseKey(String key) {
-        if (server.core.isSurelyBad(key)) {
+        if (port.core.isSurelyBad(key)) {
             close(CloseCode.BAD_KEY, Logins.NO_SUCH_KEY);
         } else {
             close(CloseCode.UNAVAILABLE, Logins.OUT_OF_TOUCH);

@@ -1,7 +1,7 @@
 package halyard.gateway.binary;
 
 import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
-import org.agrona.DirectBuffer;
+
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.events.EventReader;
 import halyard.gateway.orders.IdTexts;
@@ -22,22 +22,23 @@ import halyard.orders.Site;
 import halyard.orders.StatusChange;
 import halyard.runtime.Link;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the core's answers, reports and feed into frames. {@link Connection} extends
+ * Turns the core's answers, reports and feed into frames. A connection extends
  * it, so that an ack has no further object to reach.
  */
 abstract class EncodingClient implements Client {
-    final BinaryServer server;
+    final Port port;
     /** A {@link HeldLink} until the logon has its answer. */
     Link link;
 
     @SuppressWarnings("NullAway.Init") // Set by the logon.
     Sender sender;
 
-    EncodingClient(BinaryServer server, Link link) {
-        this.server = server;
+    EncodingClient(Port port, Link link) {
+        this.port = port;
         this.link = link;
     }
 
@@ -52,136 +53,136 @@ abstract class EncodingClient implements Client {
     @Override
     public long warm() {
         DirectBuffer room = link.claim(Frames.ROOM);
-        return room.getByte(0) + room.getByte(CACHE_LINE_LENGTH) + room.getByte(2 * CACHE_LINE_LENGTH) + sender.graceMs + sender.tickedNs;
+        return room.getByte(0) + room.getByte(CACHE_LINE_LENGTH) + room.getByte(2 * CACHE_LINE_LENGTH);
     }
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
         tellNewListings();
-        server.reports.ack(link, sender.originOf(event.action), AckEncoder.requestNullValue(), event, repeat);
+        port.reports.ack(link, sender.originOf(event.action), AckEncoder.requestNullValue(), event, repeat);
     }
 
     @Override
     public void onAnswer(long request, EventReader event, IdTexts ids) {
-        server.reports.answer(link, sender.originOf(event.action), request, event, ids);
+        port.reports.answer(link, sender.originOf(event.action), request, event, ids);
     }
 
     @Override
     public void onRepeat(long request, EventReader event) {
-        server.reports.ack(link, sender.originOf(event.action), request, event, true);
+        port.reports.ack(link, sender.originOf(event.action), request, event, true);
     }
 
     @Override
     public void onOriginalAck(long request, EventReader event) {
-        server.reports.original(link);
+        port.reports.original(link);
         onRepeat(request, event);
     }
 
     @Override
     public void onEarlierAck(EventReader event) {
         if (!takesAnyReportForAnAnswer()) {
-            server.reports.earlier(link);
+            port.reports.earlier(link);
         }
         onAck(event, false);
     }
 
     @Override
     public void onMassCancelled(long request, MassCancelResult result) {
-        server.reports.massCancelled(link, request, result);
+        port.reports.massCancelled(link, request, result);
     }
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
         tellNewListings();
-        server.reports.fill(link, event, own, repeat);
+        port.reports.fill(link, event, own, repeat);
     }
 
     @Override
     public void onCut(EventReader event) {
         tellNewListings();
-        server.reports.cut(link, event);
+        port.reports.cut(link, event);
     }
 
     @Override
     public void onBust(EventReader event, OwnFill own) {
         tellNewListings();
-        server.reports.bust(link, event, own);
+        port.reports.bust(link, event, own);
     }
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
-        server.reports.reject(link, request, cause, retryAfterMs, trySite);
+        port.reports.reject(link, request, cause, retryAfterMs, trySite);
     }
 
     @Override
     public void onInvalid(long request, String reason) {
-        server.reports.invalid(link, request, reason);
+        port.reports.invalid(link, request, reason);
     }
 
     @Override
     public void onUnknown(long request) {
-        server.reports.unknown(link, request);
+        port.reports.unknown(link, request);
     }
 
     @Override
     public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {
-        server.reports.orderStatus(link, request, position, status, order);
+        port.reports.orderStatus(link, request, position, status, order);
     }
 
     @Override
     public void onOpenOrders(long request, ViewPart part, boolean last) {
-        server.reports.openOrders(link, request, part, last);
+        port.reports.openOrders(link, request, part, last);
     }
 
     @Override
     public void onSubscribed(long request) {
-        server.feed.subscribed(link, request);
+        port.feed.subscribed(link, request);
     }
 
     @Override
     public void onSnapshot(ViewPart part) {
-        server.feed.snapshot(link, part);
+        port.feed.snapshot(link, part);
     }
 
     @Override
     public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
-        server.statuses.snapshot(link, shard, restricted);
+        port.statuses.snapshot(link, shard, restricted);
     }
 
     @Override
     public void onStatusChange(StatusChange change) {
-        server.statuses.change(link, change);
+        port.statuses.change(link, change);
     }
 
     @Override
     public void onFeedUpdate(FeedUpdate update) {
-        server.feed.update(link, update);
+        port.feed.update(link, update);
     }
 
     @Override
     public void onFeedNotice(FeedNotice notice) {
         if (notice.isForClients()) {
-            server.feed.notice(link, notice);
+            port.feed.notice(link, notice);
         }
     }
 
     @Override
     public void onFeedHeartbeat(Sequences idle) {
-        server.feed.heartbeat(link, idle);
+        port.feed.heartbeat(link, idle);
     }
 
     @Override
     public void onOffer(long generation) {
-        server.sessions.generationOffer(link, generation);
+        port.sessions.generationOffer(link, generation);
     }
 
     @Override
     public void onLaterGeneration(int shard, long generation) {
-        server.sessions.laterGeneration(link, shard, generation);
+        port.sessions.laterGeneration(link, shard, generation);
     }
 
     @Override
     public void onBarrierPassed(long request, PassedBarrier passed) {
-        server.sessions.barrierPassed(link, request, passed);
+        port.sessions.barrierPassed(link, request, passed);
     }
 }

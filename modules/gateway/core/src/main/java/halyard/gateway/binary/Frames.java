@@ -3,6 +3,8 @@ package halyard.gateway.binary;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SiteCode;
+import halyard.orders.Action;
+import halyard.orders.AttemptTags;
 import halyard.orders.ClientId;
 import halyard.orders.Side;
 import halyard.orders.Site;
@@ -11,7 +13,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** What the writers of frames share. */
+/** What the readers and writers of frames share. */
 final class Frames {
     /** Enough for any message's header, fixed fields and client IDs. */
     static final int ROOM = 192;
@@ -35,6 +37,16 @@ final class Frames {
         int length = id.isEmpty() ? 0 : id.getText(frame, field + 1);
         frame.putByte(field, (byte) length);
         return field + 1 + length;
+    }
+
+    static @Nullable String problemOfWideTag(long tag) {
+        return tag >= 0 && tag < AttemptTags.WIDE_LIMIT ? null : "the attempt tag must be 0 to 2^62 - 1";
+    }
+
+    static @Nullable String problemOfTag(int attemptTag) {
+        return (attemptTag & ~Action.MAX_ATTEMPT_TAG) == 0
+                ? null
+                : "the attempt tag must be 0 to " + Action.MAX_ATTEMPT_TAG;
     }
 
     static int roomFor(String text) {

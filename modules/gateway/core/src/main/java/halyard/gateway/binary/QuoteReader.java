@@ -27,7 +27,7 @@ final class QuoteReader {
     private final Action action = new Action();
     private final Deadline deadline = new Deadline();
 
-    void dispatch(DirectBuffer frame, MessageHeaderDecoder header, Session session, Connection connection) {
+    void dispatch(DirectBuffer frame, MessageHeaderDecoder header, Session session, Requester connection) {
         String problem = survey(message.wrapAndApplyHeader(frame, 0, header));
         if (instruments.isEmpty()) {
             connection.close(CloseCode.MALFORMED, "a MassQuote has no entry");
@@ -36,7 +36,7 @@ final class QuoteReader {
         boolean resubmission = message.resubmissionRaw() != 0;
         boolean isBehind = connection.isBehind();
         for (var entry : message.sbeRewind().entries()) {
-            String fault = problem == null ? RequestReader.problemOfTag(entry.attemptTag()) : problem;
+            String fault = problem == null ? Frames.problemOfTag(entry.attemptTag()) : problem;
             if (fault != null) {
                 connection.onInvalid(entry.request(), fault);
             } else if (!isBehind || !connection.sheds(entry.request(), resubmission, entry.deadlineNs())) {

@@ -40,7 +40,7 @@ final class RiskFrames {
         long request = in.request();
         String problem = in.changeRaw() >= KINDS.length
                 ? "the change must be 0 to " + (KINDS.length - 1)
-                : RequestReader.problemOfWideTag(attemptTag);
+                : Frames.problemOfWideTag(attemptTag);
         if (problem != null) {
             core.caller.invalid(request, problem);
             return;

@@ -63,7 +63,7 @@ final class SessionWriter {
         this.instruments = instruments;
     }
 
-    void accept(Link link, long wallMicros, RequestReader.Logon logon, Session session) {
+    void accept(Link link, long wallMicros, Logon logon, Session session) {
         Login login = session.login;
         Firm firm = login.firm();
         listing = encoded(listing, instruments.all());

@@ -5,11 +5,11 @@ import java.util.BitSet;
 import java.util.List;
 
 /** A client that has logged on and only wants the feed, on its way to another thread. */
-public final class Subscriber {
-    final RequestReader.Logon logon;
+final class Subscriber {
+    final Logon logon;
     private final List<Instrument> told;
 
-    Subscriber(RequestReader.Logon logon, List<Instrument> told) {
+    Subscriber(Logon logon, List<Instrument> told) {
         this.logon = logon;
         this.told = told;
     }

@@ -1,6 +1,5 @@
 package halyard.gateway.orders;
 
-import org.agrona.BitUtil;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
@@ -36,11 +35,11 @@ final class AttemptRing {
     private static final int IDS_LENGTH_SHIFT = 8;
     private static final int KEEPS_GUARD = 1 << 16;
     private static final int HAS_NAMING = 1 << 17;
-    private static final int GRACE_SHIFT = 32;
+    private static final int START_SHIFT = 32;
 
-    /** A record's encoded action, and behind that its IDs' texts if they fit. */
+    /** The most for a record's encoded action and, if they fit, its IDs' texts. The records' bytes lie end to end. */
     private static final int RECORD_BYTES = Action.MAX_ENCODED_LENGTH + 64;
-    /** A {@link ByteWriter} is quick only this far from its buffer's end. */
+    /** A {@link ByteWriter} may store past what it writes, and is quick only this far from its buffer's end. */
     private static final int SLACK_BYTES = 256;
 
     private final int maxCapacity;
@@ -55,14 +54,18 @@ final class AttemptRing {
     private @Nullable Sender[] senders = {};
 
     private int[] sessions = {};
+    private int[] gracesMs = {};
     private @Nullable Naming[] namings = {};
 
     private long first = FIRST_NUMBER;
     private long end = FIRST_NUMBER;
+    private long expected;
     private int epoch;
+    /** Where the next record's bytes go. */
+    private int nextStart;
 
-@SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
-private long loaded;
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
 
     AttemptRing(int mostRecords) {
         maxCapacity = Integer.highestOneBit(Math.max(1, mostRecords));
@@ -72,9 +75,9 @@ private long loaded;
         return number >= FIRST_NUMBER;
     }
 
-    /** All its records are of one epoch. One place stays free, since writing an action may spill into the next. */
+    /** All its records are of one epoch.  */
     boolean hasRoomIn(int sendingEpoch) {
-        return end - first < maxCapacity - 1 && (sendingEpoch == epoch || first == end);
+        return end - first < maxCapacity && (sendingEpoch == epoch || first == end);
     }
 
     /** The oldest record's number, or {@link #end} if there is none. */
@@ -91,21 +94,23 @@ private long loaded;
         return number >= first && number < end && senders[placeOf(number)] != null;
     }
 
-    /** Copies an attempt that is being sent, and gives it its number. */
+    /** Copies an attempt that is being sent, and gives it its number and its encoding. */
     void add(Attempt attempt, Sender sender, IdTexts texts) {
-        if (end - first >= mask) {
+        if (end - first > mask) {
             grow();
         }
         attempt.number = end;
         epoch = attempt.epoch;
         int place = placeOf(end++);
-        int start = place * RECORD_BYTES;
+        int start = nextStart > bytes.capacity() - SLACK_BYTES ? 0 : nextStart;
         attempt.action.write(out.wrap(bytes, start));
         int actionLength = out.offset() - start;
         int idsLength = actionLength + texts.length() <= RECORD_BYTES ? texts.length() : 0;
         if (idsLength > 0) {
             texts.copyTo(bytes, out.offset());
         }
+        nextStart = out.offset() + idsLength;
+        attempt.encoded = in.wrap(bytes, start, actionLength);
         int at = place * FIELDS;
         fields[at + REQUEST] = attempt.request;
         fields[at + RECEIVED_NS] = attempt.receivedNs;
@@ -113,7 +118,7 @@ private long loaded;
                 | idsLength << IDS_LENGTH_SHIFT
                 | (attempt.keepsGuard ? KEEPS_GUARD : 0)
                 | (attempt.naming != null ? HAS_NAMING : 0)
-                | (long) attempt.graceMs << GRACE_SHIFT;
+                | (long) start << START_SHIFT;
         fields[at + TURN] = attempt.turn;
         fields[at + ARRIVED_NS] = attempt.arrivedNs;
         fields[at + ANSWER_BY_NS] = attempt.answerByNs;
@@ -121,6 +126,7 @@ private long loaded;
         fields[at + GENERATION] = attempt.generation;
         senders[place] = sender;
         sessions[place] = sender.key;
+        gracesMs[place] = attempt.graceMs;
         if (attempt.naming != null) {
             namings[place] = attempt.naming;
         }
@@ -130,14 +136,14 @@ private long loaded;
     void moveTo(Attempt attempt, long number) {
         int place = placeOf(number);
         long shape = field(number, SHAPE);
-        attempt.action.read(in.wrap(bytes, place * RECORD_BYTES, actionLength(number)));
+        attempt.action.read(in.wrap(bytes, startOf(number), actionLength(number)));
         attempt.sender = sender(number);
         attempt.state = Attempt.State.SENT;
         attempt.epoch = epoch;
         attempt.request = request(number);
         attempt.receivedNs = receivedNs(number);
         attempt.keepsGuard = (shape & KEEPS_GUARD) != 0;
-        attempt.graceMs = (int) (shape >>> GRACE_SHIFT);
+        attempt.graceMs = gracesMs[place];
         attempt.turn = turn(number);
         attempt.arrivedNs = field(number, ARRIVED_NS);
         attempt.answerByNs = answerByNs(number);
@@ -157,20 +163,22 @@ private long loaded;
         }
     }
 
-    /** Loads the first records, so that their cache misses overlap. */
-    void warm(int count) {
+    /** Gives the sessions of the first records, unless it has before, and loads what their acks will need. Returns how many. */
+    int expect(int[] keys, int most) {
+        int count = 0;
         long sum = 0;
-        for (long number = first; number < Math.min(end, first + count); number++) {
-            int start = placeOf(number) * RECORD_BYTES;
-            sum += field(number, REQUEST) + bytes.getByte(start) + bytes.getByte(start + BitUtil.CACHE_LINE_LENGTH);
+        for (expected = Math.max(expected, first); expected < Math.min(end, first + most); expected++) {
+            Sender sender = senders[placeOf(expected)];
+            keys[count++] = sessions[placeOf(expected)];
+            sum += bytes.getByte(startOf(expected)) + (sender == null ? 0 : sender.warm());
         }
         loaded = sum;
+        return count;
     }
 
     /** Whether the event that starts there is of the first record's action. */
     boolean beginsWith(DirectBuffer events, int start) {
-        return first < end
-                && Action.isSequencedAs(bytes, placeOf(first) * RECORD_BYTES, actionLength(first), events, start);
+        return first < end && Action.isSequencedAs(bytes, startOf(first), actionLength(first), events, start);
     }
 
     /** The number of a session's first record from this number on, or {@link #end}. */
@@ -204,8 +212,15 @@ private long loaded;
 
     /** Valid until the next call. */
     IdTexts ids(long number) {
-        int length = (int) field(number, SHAPE) >>> IDS_LENGTH_SHIFT & 0xFF;
-        return ids.wrap(bytes, placeOf(number) * RECORD_BYTES + actionLength(number), length);
+        return ids.wrap(bytes, startOf(number) + actionLength(number), idsLength(number));
+    }
+
+    private int startOf(long number) {
+        return (int) (field(number, SHAPE) >>> START_SHIFT);
+    }
+
+    private int idsLength(long number) {
+        return (int) field(number, SHAPE) >>> IDS_LENGTH_SHIFT & 0xFF;
     }
 
     private int actionLength(long number) {
@@ -223,17 +238,23 @@ private long loaded;
     private void grow() {
         int capacity = Math.max(LEAST_CAPACITY, 2 * (mask + 1));
         var moreFields = new long[capacity * FIELDS];
-        var moreBytes = new UnsafeBuffer(new byte[capacity * RECORD_BYTES + SLACK_BYTES]);
+        var moreBytes = new UnsafeBuffer(new byte[capacity * RECORD_BYTES + 2 * SLACK_BYTES]);
         var moreSenders = new Sender[capacity];
         var moreSessions = new int[capacity];
+        var moreGraces = new int[capacity];
         var moreNamings = new Naming[capacity];
+        nextStart = 0;
         for (long number = first; number < end; number++) {
             int from = placeOf(number);
             int to = (int) number & (capacity - 1);
             System.arraycopy(fields, from * FIELDS, moreFields, to * FIELDS, FIELDS);
-            moreBytes.putBytes(to * RECORD_BYTES, bytes, from * RECORD_BYTES, RECORD_BYTES);
+            int length = actionLength(number) + idsLength(number);
+            moreBytes.putBytes(nextStart, bytes, startOf(number), length);
+            moreFields[to * FIELDS + SHAPE] += (long) (nextStart - startOf(number)) << START_SHIFT;
+            nextStart += length;
             moreSenders[to] = senders[from];
             moreSessions[to] = sessions[from];
+            moreGraces[to] = gracesMs[from];
             moreNamings[to] = namings[from];
         }
         mask = capacity - 1;
@@ -241,6 +262,7 @@ private long loaded;
         bytes = moreBytes;
         senders = moreSenders;
         sessions = moreSessions;
+        gracesMs = moreGraces;
         namings = moreNamings;
     }
 }

@@ -70,6 +70,11 @@ public abstract class Sender extends Caller {
         return sequenced.isShared ? Origin.OTHER : Origin.HOLDER;
     }
 
+    /** Loads the cache lines that an order or an ack needs of it. The sum only keeps those loads. */
+    public long warm() {
+        return key + tickedNs + seenToHold;
+    }
+
     public boolean awaitsMassCancels() {
         return pendingMassCancels > 0;
     }

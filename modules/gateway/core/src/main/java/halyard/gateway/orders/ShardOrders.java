@@ -149,12 +149,12 @@ public final class ShardOrders {
         }
     }
 
-    /** So many steps of the live stream are about to be read. */
-public void warm(int steps) {
-dispatch.attempts.ring.warm(steps);
-}
+    /** Gives the sessions of up to so many plain attempts whose acks should come next, and returns how many. */
+    public int expect(int[] sessions, int most) {
+        return dispatch.attempts.ring.expect(sessions, most);
+    }
 
-/** Hears each step of the live stream, which lies in the buffer from {@code start}, before its reports go. */
+    /** Hears each step of the live stream, which lies in the buffer from {@code start}, before its reports go. */
     public void beforeReports(EventReader event, DirectBuffer buffer, int start) {
         acks.beforeReports(event, buffer, start);
     }

@@ -60,10 +60,10 @@ final class Audience {
     }
 
     int sessionCount() {
-return reportsBySession.size();
-}
+        return reportsBySession.size();
+    }
 
-/** The first of them. The others are its {@link Reader#sibling}s. */
+    /** The first of them. The others are its {@link Reader#sibling}s. */
     @Nullable
     Reader reportsOf(int session) {
         return reportsBySession.get(session);

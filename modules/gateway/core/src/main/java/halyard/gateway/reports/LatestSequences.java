@@ -28,9 +28,8 @@ public final class LatestSequences {
     private final int shard;
     private final int shardCount;
     private final Sequences idle = new Sequences();
-    // By instrument.
-    private long[] sequences = {};
-    private long[] updatedNs = {};
+    /** For each instrument its sequence, and beside that when it changed. */
+    private long[] latest = {};
     /** What a replica said of the time before the stream started, or covered a feed. It is true once the stream reaches its position. */
     private final LongArrayList seed = new LongArrayList();
 
@@ -58,8 +57,8 @@ public final class LatestSequences {
 
     public void onSequenced(int instrument, long sequence) {
         if (hasRoomFor(instrument)) {
-            sequences[instrument] = sequence;
-            updatedNs[instrument] = clock.nowNs();
+            latest[2 * instrument] = sequence;
+            latest[2 * instrument + 1] = clock.nowNs();
         }
     }
 
@@ -70,7 +69,7 @@ public final class LatestSequences {
             for (int i = 0; i < seed.size(); i += 2) {
                 int instrument = (int) seed.getLong(i);
                 if (hasRoomFor(instrument)) {
-                    sequences[instrument] = Math.max(sequences[instrument], seed.getLong(i + 1));
+                    latest[2 * instrument] = Math.max(latest[2 * instrument], seed.getLong(i + 1));
                 }
             }
         }
@@ -89,8 +88,8 @@ public final class LatestSequences {
             return;
         }
         for (int instrument : reader.instruments == null ? listed() : reader.instruments) {
-            if (hasRoomFor(instrument) && clock.since(updatedNs[instrument]) >= IDLE_NS) {
-                idle.add(instrument, sequences[instrument]);
+            if (hasRoomFor(instrument) && clock.since(latest[2 * instrument + 1]) >= IDLE_NS) {
+                idle.add(instrument, latest[2 * instrument]);
             }
             if (idle.isFull()) {
                 flush(reader);
@@ -114,11 +113,10 @@ public final class LatestSequences {
 
     /** Makes room for any instrument that can exist. */
     private boolean hasRoomFor(int instrument) {
-        if (instrument >= sequences.length && instrument <= Action.MAX_INSTRUMENT) {
-            sequences = Arrays.copyOf(sequences, BitUtil.findNextPositivePowerOfTwo(instrument + 1));
-            updatedNs = Arrays.copyOf(updatedNs, sequences.length);
+        if (instrument >= latest.length / 2 && instrument <= Action.MAX_INSTRUMENT) {
+            latest = Arrays.copyOf(latest, 2 * BitUtil.findNextPositivePowerOfTwo(instrument + 1));
         }
-        return instrument >= 0 && instrument < sequences.length;
+        return instrument >= 0 && instrument < latest.length / 2;
     }
 
     private void flush(Reader reader) {

@@ -28,7 +28,7 @@ public final class Reader {
     public final Caller caller;
     final StreamListener client;
     final Recipient recipient;
-private final OwnRequests requests;
+
     final boolean isFeed;
     /** The feed's instruments on this shard. Null means all. */
     public final int @Nullable [] instruments;
@@ -85,6 +85,9 @@ private final OwnRequests requests;
     /** Of a whole feed or a copy of the venue: it can do without the updates that have no trade. */
     boolean wantsOnlyTrades;
 
+    /** It is live and its place is behind the stream, so no report need look at that. */
+    boolean lacksAll;
+
     boolean live;
     boolean ended;
     /** It must leave its scan at the end of the block. */
@@ -95,7 +98,7 @@ private final OwnRequests requests;
     Reader sibling;
 
     private final int shard;
-private final int backlogLimit;
+    private final int backlogLimit;
     private @Nullable Consumer<String> onRefused;
     private long ackedPosition = Position.NONE;
     // The last position that a read of history failed at, and when one first did.
@@ -107,8 +110,8 @@ private final int backlogLimit;
         this.recipient = recipient;
         caller = recipient.caller;
         client = recipient.client;
-requests = recipient.requests;
-backlogLimit = caller.outflow.streamLimit();
+
+        backlogLimit = caller.outflow.streamLimit();
         this.shard = shard;
         this.isFeed = isFeed;
         this.instruments = instruments;
@@ -207,14 +210,13 @@ backlogLimit = caller.outflow.streamLimit();
         return Era.of(epoch) > era;
     }
 
-    boolean lacks(long position, long blockOffset) {
     /** As {@code Outflow.isBackedUp}, without the cache miss. */
-boolean isBackedUp() {
-return client.backlog() > backlogLimit;
-}
+    boolean isBackedUp() {
+        return client.backlog() > backlogLimit;
+    }
 
-boolean lacks(long position, long blockOffset) {
-        return position > place().position() && blockOffset >= place().offset();
+    boolean lacks(long position, long blockOffset) {
+        return lacksAll || (position > place().position() && blockOffset >= place().offset());
     }
 
     /** Whether it has all the reports that the record knows of. A report's cursor names the position before it. */
@@ -241,10 +243,10 @@ boolean lacks(long position, long blockOffset) {
         return ackedPosition == event.position;
     }
 
-    void tellAck(EventReader event) {
+    void tellAck(EventReader event, AckListener acks) {
         if (event.beginsAnswer()) {
             ackedPosition = event.position;
-            requests.onAck(shard, event);
+            acks.tellAck(caller, event);
         } else {
             client.onAck(event, false);
         }

@@ -1,10 +1,10 @@
 package halyard.gateway.reports;
 
-import org.jspecify.annotations.Nullable;
 import halyard.events.EventBlock;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The latest blocks of a shard, in slices. The oldest slice is reused for the newest. */
 final class RecentHistory {
@@ -24,7 +24,7 @@ final class RecentHistory {
     private final ArrayDeque<Slice> slices = new ArrayDeque<>();
     private final int sliceBytes;
     private final int sliceCount;
-private @Nullable Slice newest;
+    private @Nullable Slice newest;
 
     RecentHistory(int capacity) {
         sliceBytes = Math.max(EventBlock.MAX_LENGTH, Math.min(MAX_SLICE_BYTES, capacity / 2));
@@ -40,7 +40,7 @@ private @Nullable Slice newest;
             slice.start = live.place();
             slice.length = 0;
             slices.add(slice);
-newest = slice;
+            newest = slice;
         }
         slice.blocks.putBytes(slice.length, buffer, block, length);
         slice.length += length;

@@ -28,20 +28,29 @@ public final class Scan {
         /** Hears each step, before its reports go. */
         default void beforeReports(EventReader event, DirectBuffer buffer, int start) {}
 
-        /** So many steps are about to be read. See {@link Lookahead}. */
-        default void warm(int steps) {}
+        /** Gives the sessions of up to so many acks that are likely to come next, and returns how many. */
+        default int expect(int[] sessions, int most) {
+            return 0;
+        }
 
         /** Hears each event but an epoch's start, after its reports have gone. */
         void onEvent(EventReader event, DirectBuffer buffer, int start);
     }
 
+    /** So few stay in the cache anyway. */
+    private static final int FEW_SESSIONS = 64;
+
+    private static final int BYTES_OF_A_SHORT_ACK = 32;
+
     private final Audience audience = new Audience();
-    private final Lookahead lookahead = new Lookahead(audience);
-private final GroupReader group = new GroupReader();
+    private final Lookahead lookahead = new Lookahead();
+    private final int[] expected = new int[Lookahead.MOST_SESSIONS];
+    private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
     private final Consumer<StreamListener> tellCut = client -> client.onCut(event);
     private final UpdateBuilder builder = new UpdateBuilder();
     private final ShardRules rules;
+    private final AckListener acks;
     private final Observer observer;
 
     private final Consumer<Reader> onBackedUp;
@@ -55,7 +64,8 @@ private final GroupReader group = new GroupReader();
     private @Nullable Place place;
 
     /** {@code onBackedUp} gets the readers that had to leave, with their places brought up to date. */
-    Scan(ShardRules rules, Observer observer, Consumer<Reader> onBackedUp) {
+    Scan(ShardRules rules, AckListener acks, Observer observer, Consumer<Reader> onBackedUp) {
+        this.acks = acks;
 
         this.rules = rules;
         this.observer = observer;
@@ -113,17 +123,22 @@ private final GroupReader group = new GroupReader();
 
     void join(Reader reader) {
         reader.backedUp = false;
+
         audience.add(reader);
     }
 
     void leave(Reader reader) {
         audience.remove(reader);
+        reader.lacksAll = false;
         reader.place = reader.place().advancedTo(place());
     }
 
     void read(DirectBuffer buffer, int block) {
-        observer.warm(lookahead.warm(buffer, block));
-event.wrapBlock(buffer, block);
+        if (audience.sessionCount() > FEW_SESSIONS) {
+            int most = Math.min(expected.length, EventBlock.length(buffer, block) / BYTES_OF_A_SHORT_ACK);
+            lookahead.warm(audience, expected, observer.expect(expected, most));
+        }
+        event.wrapBlock(buffer, block);
         for (int start = nextStart(); group.next(); start = nextStart()) {
             if (PublicEvents.isSequenced(event)) {
                 if (event.kind == EventKind.ACTION) {
@@ -164,7 +179,7 @@ event.wrapBlock(buffer, block);
             for (Reader reader = audience.reportsOf(event.action.session); reader != null; reader = reader.sibling) {
                 if (takes(reader, event.reportNumber)) {
                     sentAck = true;
-                    reader.tellAck(event);
+                    reader.tellAck(event, acks);
                     checkBacklog(reader);
                 }
             }

@@ -1,7 +1,7 @@
 package halyard.gateway.reports;
 
-import halyard.gateway.base.RequestListener;
 import halyard.events.EventReader;
+import halyard.gateway.base.RequestListener;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.uplink.GroupReader;
 import halyard.gateway.uplink.OwnFill;

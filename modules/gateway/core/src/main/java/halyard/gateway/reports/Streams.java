@@ -15,7 +15,6 @@ import halyard.orders.SessionRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntCounterMap;
 
@@ -57,7 +56,7 @@ public final class Streams {
     private long liveBytesThisTurn;
     private long nextLookNs;
 
-    /** {@code observer} hears the live stream, and {@code onLateAck} each ack that a catch-up has sent. */
+    /** {@code observer} hears the live stream. */
     public Streams(
             Context context,
             Logins logins,
@@ -66,20 +65,20 @@ public final class Streams {
             EventFilter eventFilter,
             ShardRules rules,
             Scan.Observer observer,
-            Consumer<EventReader> onLateAck) {
+            AckListener acks) {
         this.clock = context.clock();
         this.records = records;
         this.logins = logins;
         coverage = new Coverage(eventFilter);
         recent = new RecentHistory(context.settings().recentBytes());
-        live = new Scan(rules, observer, this::fallBehind);
+        live = new Scan(rules, acks, observer, this::fallBehind);
         replays = new Replays(
                 clock,
                 queries,
                 live,
                 recent,
-                (ownObserver, onBackedUp) -> new Scan(rules, ownObserver, onBackedUp),
-                onLateAck,
+                (ownObserver, onBackedUp) -> new Scan(rules, acks, ownObserver, onBackedUp),
+                acks::onLateAck,
                 loose::add);
     }
 
@@ -250,6 +249,7 @@ public final class Streams {
     private boolean tryToGoLive(Reader reader) {
         if (reader.place().isReachedFrom(live.place()) && isReady(reader)) {
             reader.live = true;
+            reader.lacksAll = reader.lacks(live.position() + 1, live.offset());
             live.join(reader);
         }
         return reader.live;

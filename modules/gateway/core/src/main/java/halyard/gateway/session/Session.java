@@ -1,6 +1,5 @@
 package halyard.gateway.session;
 
-import halyard.events.EventReader;
 import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.Deadline;
@@ -42,6 +41,10 @@ public final class Session extends Sender implements OwnRequests {
     /** Its logon may yet turn out bad, so nothing may be sequenced for it. */
     private static final int WAITING = Caller.CLAIMING | Caller.MAY_BE_REFUSED;
 
+    // The plain path needs these, so they come first and lie next to the sender.
+    private final CoreParts core;
+    private final Firm firm;
+
     public final Client client;
     public final Login login;
     public final Permissions permissions;
@@ -57,8 +60,6 @@ public final class Session extends Sender implements OwnRequests {
     public final SessionQueries queries;
     public final RiskRequests risk;
 
-    private final CoreParts core;
-    private final Firm firm;
     private final Asker asker;
     private final Presence.Connection presence;
     private final Consumer<Session> whenClosed;
@@ -258,11 +259,6 @@ public final class Session extends Sender implements OwnRequests {
         feed.forsake();
         chains.close();
         presence.close();
-    }
-
-    @Override
-    public void onAck(int shard, EventReader event) {
-        core.shards()[shard].orders.report(this, event);
     }
 
     @Override

@@ -3,16 +3,19 @@ package halyard.gateway.session;
 import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.orders.CoreOrders;
+import halyard.gateway.orders.Sender;
 import halyard.gateway.orders.ShardOrders;
 import halyard.gateway.queries.Queries;
 import halyard.gateway.queries.RankSearch;
 import halyard.gateway.queries.Ranks;
 import halyard.gateway.queries.SessionRecords;
+import halyard.gateway.reports.AckListener;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.Rewind;
 import halyard.gateway.reports.Scan;
@@ -38,7 +41,7 @@ import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 
 /** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
-public final class Shard implements ReplicaListener, Scan.Observer {
+public final class Shard implements ReplicaListener, Scan.Observer, AckListener {
     /** Hears what concerns the whole core. */
     interface Listener {
         /** Whether the session has a connection here. */
@@ -106,7 +109,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         lease = new ShardLease(context, records);
         ranks = new Ranks(context.loop(), queries, replicas);
 
-        streams = new Streams(context, logins, queries, records, eventFilter, rules, this, this::onLateAck);
+        streams = new Streams(context, logins, queries, records, eventFilter, rules, this, this);
         orders = new ShardOrders(context, core, rules, streams, listener::isConnected);
         reports = new ShardReports(context, instruments, rules, queries, streams);
     }
@@ -302,12 +305,12 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
-public void warm(int steps) {
-orders.warm(steps);
-}
+    public int expect(int[] sessions, int most) {
+        return orders.expect(sessions, most);
+    }
 
-@Override
-public void beforeReports(EventReader event, DirectBuffer buffer, int start) {
+    @Override
+    public void beforeReports(EventReader event, DirectBuffer buffer, int start) {
         orders.beforeReports(event, buffer, start);
     }
 
@@ -326,7 +329,13 @@ public void beforeReports(EventReader event, DirectBuffer buffer, int start) {
         }
     }
 
-    private void onLateAck(EventReader event) {
+    @Override
+    public void tellAck(Caller session, EventReader event) {
+        orders.report((Sender) session, event);
+    }
+
+    @Override
+    public void onLateAck(EventReader event) {
         orders.onLateAck(event);
     }
 }

@@ -40,6 +40,11 @@ public final class SocketQueue {
         return awakeNs > filledSinceNs;
     }
 
+    /** Loads it into the cache. The result only keeps that load. */
+    public long warm() {
+        return seenEmptyNs + standsUntilNs;
+    }
+
     /** Whether it has lately shed. */
     public boolean stands(long awakeNs) {
         return awakeNs < standsUntilNs;

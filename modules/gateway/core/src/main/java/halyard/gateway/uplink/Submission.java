@@ -1,6 +1,7 @@
 package halyard.gateway.uplink;
 
 import halyard.orders.Action;
+import halyard.orders.ByteReader;
 import halyard.shardprotocol.Naming;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ public class Submission {
     public static final int LOOKUP = 0;
 
     public final Action action = new Action();
+
+    /** If it is set, it has just the action, which then needs no encoding. */
+    public @Nullable ByteReader encoded;
 
     /** Unique to each sending. */
     public long number;

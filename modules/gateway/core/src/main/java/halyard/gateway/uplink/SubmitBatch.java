@@ -1,5 +1,6 @@
 package halyard.gateway.uplink;
 
+import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
@@ -50,7 +51,12 @@ final class SubmitBatch {
         entry.mayBeRoot = attempt.naming != null && entry.naming == null;
         entry.lifeNs = attempt.expiresNs - sentNs;
         entry.write(out);
-        attempt.action.write(out);
+        ByteReader encoded = attempt.encoded;
+        if (encoded == null) {
+            attempt.action.write(out);
+        } else {
+            out.copy(encoded, encoded.offset(), encoded.offset() + encoded.remaining());
+        }
     }
 
     DirectBuffer frame() {
