@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing counts as received that the session's present client didn't get. */
 class ReceiptsTest extends SharedVenue {
@@ -232,8 +231,8 @@ class ReceiptsTest extends SharedVenue {
 
     /** The Reject died with its gateway, and the engine sends it again as it is asked to. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void soIsOneThatAnEarlierConnectionHadConfirmed(boolean saysExpected) {
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void soIsOneThatAnEarlierConnectionHadConfirmed(boolean saysExpected, boolean namesIt) {
         Confirmed fill = confirmAFill();
         long lost = fill.client.number;
 
@@ -245,7 +244,7 @@ class ReceiptsTest extends SharedVenue {
                     saysExpected ? answer.get(789) : skipTo(resender, 35, "2").get(7));
             resender.send("35=4|43=Y|123=Y|36=" + lost);
             resender.number = lost;
-            resender.send("35=j|43=Y|372=8|380=5|45=" + fill.number);
+            resender.send("35=j|43=Y|372=8|380=5" + (namesIt ? "|45=" + fill.number : ""));
             resender.number++;
             skipTo(resender, 35, "5").says("log on again");
         }

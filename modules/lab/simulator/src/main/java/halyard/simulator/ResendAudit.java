@@ -48,6 +48,14 @@ final class ResendAudit {
         }
     }
 
+    /** None of this call's attempts was sequenced, so there is nothing of it to undo. */
+    void onRepeat(long tag) {
+        Submitted sent = byTag.get(tag);
+        if (sent != null) {
+            attemptsOn(sent.order).removeIf(sent::equals);
+        }
+    }
+
     private List<Submitted> attemptsOn(Order order) {
         return unrejected.computeIfAbsent(order, absent -> new ArrayList<>());
     }

@@ -228,6 +228,9 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
                 venue.world.nowNs(), ack.epoch, ack.position, ack.sequence, ack.orderId, ack.outcome, ack.repeat);
         notes.onAnswered(ack.account, ack.instrument, ack.clientId, false);
         Objects.requireNonNull(calls.remove(tag)).latest.onAcked(ack);
+        if (ack.repeat) {
+            resends.onRepeat(tag);
+        }
         answers.put(tag, answer);
         venue.onAcked(ack, answer);
     }

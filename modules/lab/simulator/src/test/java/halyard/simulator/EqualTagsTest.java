@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.OriginCode;
+import halyard.journal.Journal;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 
@@ -36,21 +37,22 @@ final class EqualTagsTest extends PlainScenario {
 
     @Test
     void ofTheHolderAndADisplacedProgramsCancel() {
-        PlainClient earlier = logOnWithOrder(Site.SOUTH);
-        PlainClient later = logOn(Site.WEST);
-        later.buy("first");
-        venue.gateway(Site.SOUTH).loop().pause();
-        later.awaitAnswer("first");
+        PlainClient earlier = logOnWithOrder(Site.WEST);
+        PlainClient later = logOn(Site.NORTH);
         earlier.attemptTag = TAG;
-        later.attemptTag = TAG;
-
-        later.cancel("both", "order");
         earlier.cancel("both", "order");
-        run(1);
-        venue.gateway(Site.SOUTH).loop().resume();
-        later.awaitAnswer("both");
+        later.buy("first");
+        later.awaitAnswer("first");
+        run(5);
+        Journal journal = venue.replica(Site.NORTH, 0).replica().journal();
+        long end = journal.end();
+        venue.await("the cancel from West", SimulatedVenue.SECOND, () -> journal.end() > end);
+
+        later.attemptTag = TAG;
+        later.cancel("both", "order");
         run(200);
 
+        assertThat(later.ackOrigin).isEqualTo(OriginCode.OTHER);
         assertThat(later.isAckOwn).isFalse();
     }
 

@@ -53,6 +53,8 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
     private static final long RESEND_WAIT_NS = 5_000_000_000L;
     /** Many engines count in 32 bits. */
     private static final long MAX_FIRST_NUMBER = 2_000_000_000;
+    /** The lowest MsgSeqNum that a report can have. */
+    private static final long FIRST_AFTER_LOGON = 2;
 
     private static final long LOGOUT_LIMIT_NS = 1_000_000_000;
 
@@ -339,7 +341,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
             case MsgType.LOGON -> connection.logOut("a second Logon must have ResetSeqNumFlag");
             case MsgType.REJECT, MsgType.BUSINESS_REJECT -> {
                 if (isNews(message, number)) {
-                    onReject(message);
+                    onReject(message, number < logon.number());
                 }
             }
             default -> {
@@ -357,7 +359,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
     }
 
     /** It gets no answer, even if it is malformed, since that could loop. */
-    private void onReject(FIXMessage reject) {
+    private void onReject(FIXMessage reject, boolean isFromBeforeLogon) {
         FIXValue type = reject.valueOf(Tag.REF_MSG_TYPE);
         FIXValue number = reject.valueOf(Tag.REF_SEQ_NUM);
         FIXValue reason = reject.valueOf(Tag.BUSINESS_REJECT_REASON);
@@ -368,9 +370,9 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
                 || (type.contentEquals(String.valueOf(MsgType.CANCEL_REJECT)) && !isUnsupported)) {
             long rejected = number == null ? -1 : Fields.numberOrNegative(number);
             orderEntry.marks.onReportRejected(rejected);
-            if (rejected > 0 && orderEntry.marks.withdrawEarlierReceiptOf(rejected)) {
-                dismiss("message " + rejected
-                        + " was an earlier connection's; log on again, and the reports are replayed");
+            long earliest = rejected < 0 && isFromBeforeLogon ? FIRST_AFTER_LOGON : rejected;
+            if (earliest > 0 && orderEntry.marks.withdrawEarlierReceiptOf(earliest)) {
+                dismiss("that was an earlier connection's report; log on again, and its reports are replayed");
             }
             stir();
         }
