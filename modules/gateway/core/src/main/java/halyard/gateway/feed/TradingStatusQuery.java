@@ -81,7 +81,7 @@ final class TradingStatusQuery {
         private Place place = Place.START;
 
         ShardView(Queries shard, long answerByNs) {
-            super(instrumentOrAll == 0 ? Scope.noOrders() : Scope.noOrders(instrumentOrAll));
+            super(instrumentOrAll == 0 ? Scope.noOrders() : Scope.noOrders(instrumentOrAll), asker.caller);
             this.shard = shard;
             beginByNs = answerByNs;
         }
@@ -99,20 +99,8 @@ final class TradingStatusQuery {
             }
         }
 
-        @Override
-        public int firm() {
-            return asker.caller.firmId();
-        }
 
-        @Override
-        public boolean isPatient() {
-            return false;
-        }
 
-        @Override
-        public boolean isAbandoned() {
-            return !asker.caller.isOpen();
-        }
 
         @Override
         public void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {

@@ -14,7 +14,7 @@ abstract class AccountQuery extends Query implements Freshness {
     final int instrument;
 
     AccountQuery(Asker asker, Queries shard, long request, int account, int instrument) {
-        this.asker = asker;
+        super(asker.caller); this.asker = asker;
         this.shard = shard;
         this.request = request;
         this.account = account;
@@ -42,20 +42,8 @@ abstract class AccountQuery extends Query implements Freshness {
         asker.reject(request, cause, trySite);
     }
 
-    @Override
-    public boolean isPatient() {
-        return false;
-    }
 
-    @Override
-    public int firm() {
-        return asker.caller.firmId();
-    }
 
-    @Override
-    public boolean isAbandoned() {
-        return !asker.caller.isOpen();
-    }
 
     @Override
     public void onFailed(RejectCause cause) {

@@ -12,7 +12,7 @@ public final class FreshQuery extends Query {
     private final Freshness listener;
 
     private FreshQuery(Caller caller, Replicas replicas, Freshness listener) {
-        this.caller = caller;
+        super(caller); this.caller = caller;
         this.replicas = replicas;
         this.listener = listener;
     }
@@ -22,10 +22,6 @@ public final class FreshQuery extends Query {
         shard.start(new FreshQuery(caller, shard.replicas, listener), answerByNs);
     }
 
-    @Override
-    public boolean isPatient() {
-        return false;
-    }
 
     @Override
     public int firm() {
@@ -38,10 +34,6 @@ public final class FreshQuery extends Query {
         return !caller.is(Caller.HELD);
     }
 
-    @Override
-    public boolean isAbandoned() {
-        return !caller.isOpen();
-    }
 
     @Override
     public void ask(ReplicaRequests replica, long id) {

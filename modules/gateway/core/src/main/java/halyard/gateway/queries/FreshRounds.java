@@ -12,19 +12,22 @@ import java.util.function.LongConsumer;
  * long as no second site confirms one. One question serves all that were waiting, so a crowd costs the replica no more.
  */
 public final class FreshRounds {
-    private record Waiter(BooleanSupplier hasEnded, LongConsumer listener) {}
+    private record Waiter(BooleanSupplier hasEnded, LongConsumer listener) { boolean isOver() { return hasEnded.getAsBoolean(); } }
 
     private final Queries queries;
     private final List<Waiter> waiters = new ArrayList<>();
     private boolean underWay;
+/** Those that have ended are dropped whenever the list has doubled, so a shard that stays away costs no memory. */
+private int sweepAtSize;
 
     public FreshRounds(Queries queries) {
         this.queries = queries;
     }
 
-    /** The listener hears nothing during this call, and is forgotten soon after its wait has ended. */
+    /** The listener hears nothing during this call, nor once its wait has ended. */
     public void await(BooleanSupplier hasEnded, LongConsumer listener) {
-        waiters.add(new Waiter(hasEnded, listener));
+        if (waiters.size() >= sweepAtSize) { waiters.removeIf(Waiter::isOver); sweepAtSize = 2 * waiters.size() + 1; }
+waiters.add(new Waiter(hasEnded, listener));
         if (!underWay) {
             underWay = true;
             queries.start(new Round());
@@ -35,12 +38,6 @@ public final class FreshRounds {
         /** Those that came after the question left must wait for the next. */
         private final List<Waiter> served = new ArrayList<>();
 
-        @Override
-        public boolean isAbandoned() {
-            waiters.removeIf(waiter -> waiter.hasEnded.getAsBoolean());
-            served.removeIf(waiter -> waiter.hasEnded.getAsBoolean());
-            return false;
-        }
 
         @Override
         public void ask(ReplicaRequests replica, long id) {
@@ -52,13 +49,13 @@ public final class FreshRounds {
         @Override
         public void onFresh(long position) {
             finish();
-            served.forEach(waiter -> waiter.listener.accept(position));
+            served.stream().filter(waiter -> !waiter.isOver()).forEach(waiter -> waiter.listener.accept(position));
             askAgainIfWanted();
         }
 
         @Override
         public void onFailed(RejectCause cause) {
-            if (served.isEmpty()) {
+            served.removeIf(Waiter::isOver); if (served.isEmpty()) {
                 finish();
                 askAgainIfWanted();
             } else {
@@ -67,7 +64,7 @@ public final class FreshRounds {
         }
 
         private void askAgainIfWanted() {
-            underWay = !waiters.isEmpty();
+            waiters.removeIf(Waiter::isOver); underWay = !waiters.isEmpty();
             if (underWay) {
                 queries.start(new Round());
             }

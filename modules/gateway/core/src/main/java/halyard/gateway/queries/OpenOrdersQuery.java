@@ -46,7 +46,7 @@ final class OpenOrdersQuery {
         private long position;
 
         ShardView(Queries shard) {
-            super(OpenOrdersQuery.this.scope);
+            super(OpenOrdersQuery.this.scope, asker.caller);
             this.shard = shard;
         }
 
@@ -66,19 +66,11 @@ final class OpenOrdersQuery {
             }
         }
 
-        @Override
-        public boolean isPatient() {
-            return false;
-        }
 
-        @Override
-        public int firm() {
-            return asker.caller.firmId();
-        }
 
         @Override
         public boolean isAbandoned() {
-            return failed || !asker.caller.isOpen();
+            return failed || super.isAbandoned();
         }
 
         @Override

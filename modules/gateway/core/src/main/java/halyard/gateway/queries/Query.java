@@ -1,5 +1,6 @@
 package halyard.gateway.queries;
 
+import halyard.gateway.base.Caller;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.ReplicaRequests;
 import halyard.gateway.uplink.Replicas;
@@ -52,19 +53,25 @@ public abstract class Query {
 
     int replicaGeneration;
 
-    public abstract void ask(ReplicaRequests replica, long id);
+    private final @Nullable Caller caller;
+
+/** A question of the gateway's own. */
+protected Query() { this(null); }
+
+/** A client's question counts against its firm, fails rather than waits, and ends with its session. */
+protected Query(@Nullable Caller caller) { this.caller = caller; }
+
+public abstract void ask(ReplicaRequests replica, long id);
 
     /** Must call {@link #finish} or {@link #retryLater}. */
     public abstract void onFailed(RejectCause cause);
 
     /** Whose share it counts against, or 0 if it is the gateway's own. */
-    public int firm() {
-        return 0;
+    public int firm() { return caller == null ? 0 : caller.firmId();
     }
 
     /** Whether the query would rather wait for a replica than fail. */
-    public boolean isPatient() {
-        return true;
+    public boolean isPatient() { return caller == null;
     }
 
     public boolean needsIndex() {
@@ -90,8 +97,7 @@ public abstract class Query {
         return true;
     }
 
-    public boolean isAbandoned() {
-        return false;
+    public boolean isAbandoned() { return caller != null && !caller.isOpen();
     }
 
     public void onFresh(long position) {}

@@ -46,23 +46,11 @@ final class VerdictRound {
         private final Replicas replicas;
 
         Part(Replicas replicas) {
-            this.replicas = replicas;
+            super(VerdictRound.this.caller); this.replicas = replicas;
         }
 
-        @Override
-        public int firm() {
-            return caller.firmId();
-        }
 
-        @Override
-        public boolean isPatient() {
-            return false;
-        }
 
-        @Override
-        public boolean isAbandoned() {
-            return !caller.isOpen();
-        }
 
         @Override
         public @Nullable ReplicaLink addressee(Replicas all) {

@@ -1,5 +1,7 @@
 package halyard.gateway.queries;
 
+import org.jspecify.annotations.Nullable;
+import halyard.gateway.base.Caller;
 import halyard.gateway.uplink.ReplicaRequests;
 
 /** A query for open orders and sequence numbers at one position. It is read a page at a time. */
@@ -33,7 +35,9 @@ public abstract class View extends Query {
 
     private final Scope scope;
 
-    public View(Scope scope) {
+    protected View(Scope scope) { this(scope, null); }
+
+protected View(Scope scope, @Nullable Caller caller) { super(caller);
         this.scope = scope;
     }
 

@@ -1,5 +1,6 @@
 package halyard.gateway.reports;
 
+import java.util.function.Consumer;
 import halyard.gateway.uplink.EventFilter;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,11 +35,11 @@ final class Coverage {
     }
 
     /** Returns whether the stream covers more from {@code live} on. */
-    boolean onEcho(long version, Scan live) {
+    boolean onEcho(long version, Scan live, Consumer<Reader> onCovered) {
         if (!eventFilter.onEcho(version)) {
             return false;
         }
-        uncovered.removeIf(reader -> reader.ended || cover(reader, live));
+        uncovered.removeIf(reader -> { if (!reader.ended && cover(reader, live)) { onCovered.accept(reader); } return reader.ended || reader.coveredFrom != null; });
         return true;
     }
 

@@ -1,5 +1,6 @@
 package halyard.gateway.reports;
 
+import halyard.gateway.base.Waitlist;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.ShardRules;
@@ -56,7 +57,7 @@ public final class CursorCheck {
     private final Streams streams;
     private final EraSurvey survey;
     /** Those that need another look. */
-    private final Set<Claim> claims = new LinkedHashSet<>();
+    private final Waitlist<Claim> claims = new Waitlist<>(this::isSettled);
 
     private long nextLookNs;
 
@@ -99,12 +100,14 @@ public final class CursorCheck {
         cuts.work();
         if (!claims.isEmpty() && clock.nowNs() >= nextLookNs) {
             nextLookNs = clock.nowNs() + Streams.POLL_NS;
-            claims.removeIf(claim -> claim.reader.ended || (streams.isStarted() && settle(claim)));
+            claims.look();
         }
         return claims.isEmpty() || !streams.isStarted() ? Long.MAX_VALUE : Streams.POLL_NS;
     }
 
-    /** Returns whether nothing is left to find out for now. */
+    private boolean isSettled(Claim claim) { return claim.reader.ended || (streams.isStarted() && settle(claim)); }
+
+/** Returns whether nothing is left to find out for now. */
     private boolean settle(Claim claim) {
         Reader reader = claim.reader;
         Cursor cursor = claim.cursor;

@@ -88,7 +88,10 @@ public final class Reader {
     /** It is live and its place is behind the stream, so no report need look at that. */
     boolean lacksAll;
 
-    boolean live;
+    /** It is in no list of its stream's until the live stream covers it. */
+boolean awaitsCover;
+
+boolean live;
     boolean ended;
     /** It must leave its scan at the end of the block. */
     boolean backedUp;

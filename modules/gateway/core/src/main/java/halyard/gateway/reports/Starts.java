@@ -1,5 +1,6 @@
 package halyard.gateway.reports;
 
+import halyard.gateway.base.Waitlist;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.queries.FreshRounds;
@@ -25,10 +26,10 @@ public final class Starts {
     private final Consumer<Reader> onPlaced;
 
     /** Their positions are found, but the stream may yet show one of their own actions before those. */
-    private final List<Reader> awaitingStream = new ArrayList<>();
+    private final Waitlist<Reader> awaitingStream = new Waitlist<>(this::tryToPlace);
 
     /** Each is for a logon of an earlier era, and returns whether it is done. */
-    private final List<BooleanSupplier> awaitingCuts = new ArrayList<>();
+    private final Waitlist<BooleanSupplier> awaitingCuts = new Waitlist<>(BooleanSupplier::getAsBoolean);
 
     Starts(ShardRules rules, FreshRounds fresh, Streams streams, KnownCuts cuts, Consumer<Reader> onPlaced) {
         this.rules = rules;
@@ -67,12 +68,7 @@ public final class Starts {
     }
 
     void work() {
-        if (!awaitingCuts.isEmpty()) {
-            awaitingCuts.removeIf(BooleanSupplier::getAsBoolean);
-        }
-        if (!awaitingStream.isEmpty()) {
-            awaitingStream.removeIf(this::tryToPlace);
-        }
+        awaitingCuts.look(); awaitingStream.look();
     }
 
     private void startFrom(Reader reader, Origin origin, long now) {

@@ -1,5 +1,6 @@
 package halyard.gateway.reports;
 
+import halyard.gateway.base.Waitlist;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.gateway.base.AwakeClock;
@@ -45,8 +46,8 @@ public final class Streams {
     private final Replays replays;
     /** Those that are neither live nor in a replay, and have yet to be looked at. */
     private final ArrayDeque<Reader> loose = new ArrayDeque<>();
-    /** Those that wait for their clients, or for the live stream to cover them. */
-    private final List<Reader> blocked = new ArrayList<>();
+    /** Those that wait for their clients, or for their logons' answers. */
+    private final Waitlist<Reader> blocked = new Waitlist<>(reader -> reader.ended || (isReady(reader) && loose.add(reader)));
 
     private final Int2IntCounterMap feedsByFirm = new Int2IntCounterMap(0);
     /** A reader can join a scan only between blocks. */
@@ -121,8 +122,7 @@ public final class Streams {
 
     /** Returns whether the live stream covers more from now on. */
     public boolean onFiltered(long version) {
-        nextLookNs = 0;
-        return coverage.onEcho(version, live);
+        return coverage.onEcho(version, live, reader -> { if (reader.awaitsCover) { reader.awaitsCover = false; loose.add(reader); } });
     }
 
     /** Where a reader starts that wants nothing from before.  It lies before all others until the stream has started. */
@@ -197,7 +197,7 @@ public final class Streams {
         }
         if (clock.nowNs() >= nextLookNs) {
             nextLookNs = clock.nowNs() + POLL_NS;
-            blocked.removeIf(reader -> reader.ended || (isReady(reader) && loose.add(reader)));
+            blocked.look();
         }
         placeLoose();
         boolean hasMore = replays.work(budget);
@@ -210,8 +210,7 @@ public final class Streams {
         while (!loose.isEmpty()) {
             Reader reader = loose.remove();
             skipToRecord(reader);
-            if (!isReady(reader)) {
-                blocked.add(reader);
+            if (reader.coveredFrom == null) { reader.awaitsCover = true; } else if (!isReady(reader)) { blocked.add(reader);
             } else if (!tryToGoLive(reader)) {
                 replay(reader);
             }

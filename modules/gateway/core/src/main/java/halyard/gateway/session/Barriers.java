@@ -1,5 +1,6 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.Waitlist;
 import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.Deadline;
@@ -44,7 +45,7 @@ final class Barriers {
 
     private final Context context;
     private final Shard[] shards;
-    private final List<Call> calls = new ArrayList<>();
+    private final Waitlist<Call> calls = new Waitlist<>(this::answer);
 
     Barriers(Context context, Shard[] shards) {
         this.context = context;
@@ -66,9 +67,7 @@ final class Barriers {
 
     /** Returns how long it can wait for its next turn. */
     long work() {
-        if (!calls.isEmpty()) {
-            calls.removeIf(this::answer);
-        }
+        calls.look();
         return calls.isEmpty() ? Long.MAX_VALUE : Streams.POLL_NS;
     }
 

@@ -1,5 +1,6 @@
 package halyard.gateway.session;
 
+import halyard.gateway.base.Waitlist;
 import halyard.events.EventReader;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.ByShard;
@@ -69,7 +70,7 @@ public final class GatewayCore implements Duty {
     private final Instruments instruments;
     private final NamedSessions named = new NamedSessions();
     private final Set<Session> openSessions = new LinkedHashSet<>();
-    private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
+    private final Waitlist<NumberClaim> claims = new Waitlist<>(NumberClaim::work);
 
     private final ArrayDeque<Session> failed = new ArrayDeque<>();
     private @Nullable TripCarrier trips;
@@ -338,12 +339,7 @@ public final class GatewayCore implements Duty {
             trips.work();
         }
         heldStarts.work();
-        for (int left = claims.size(); left > 0; left--) {
-            NumberClaim claim = claims.remove();
-            if (!claim.work()) {
-                claims.add(claim);
-            }
-        }
+        claims.look();
         // For a core without sessions, a wake-up costs more than all that it then does.
         return (openSessions.isEmpty() ? 2 : 1) * context.clock().tickNs();
     }
