@@ -12,12 +12,15 @@ import halyard.web.http.HttpConnection;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
 import halyard.web.net.Peers;
+import halyard.web.net.Receiver;
+import halyard.web.net.WebThreads;
 import halyard.web.socket.SocketServer;
+import halyard.web.socket.WebPort;
 import halyard.web.viewers.Viewers;
 import io.netty.channel.socket.SocketChannel;
 
 /** Serves docs/http.md, on one thread. */
-public final class WebServer implements Duty {
+public final class WebServer implements Receiver {
     private final TextCore text;
     private final Peers peers;
     private final Api api;
@@ -34,38 +37,38 @@ public final class WebServer implements Duty {
                         loop.execute(() -> peers.review(login -> host.logins().renew(login) != null)));
         market = new MarketData(text, host.feed().hub(), loop);
         viewers = new Viewers(host, text.core);
-        sockets = new SocketServer(host, threads, text, viewers, market);
-        api = new Api(host, threads, text, viewers, market, sockets);
+        var port = new WebPort(host, threads, text, viewers, market);
+        sockets = new SocketServer(port);
+        api = new Api(port, sockets);
     }
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop loop, Address address, Peers.Limits limits) {
-        return host.<WebServer>serve(
+        return host.<Receiver>serve(
                 Service.HTTP.toString(),
                 true,
                 loop,
                 (own, thread, feeds) -> new WebServer(host, own, new WebThreads(thread, feeds), limits),
-                server -> server.listen(loop, address));
+                server -> loop.listenForText(address, server::takeNew));
     }
 
-    /** Takes an HTTP connection from another thread, where its request was due to be read at {@code dueNs}. */
+    @Override
     public void takeRequests(SocketChannel channel, long dueNs) {
         Peer peer = peers.accept(channel);
         peer.wasDueAt(dueNs);
         HttpConnection.resume(peer, api);
     }
 
-    /** Takes a WebSocket from another thread, with its place in the order of logons. */
+    @Override
     public void takeWebSocket(SocketChannel channel) {
         sockets.resume(peers.accept(channel));
     }
 
-    private void listen(ChannelLoop loop, Address address) {
-        loop.listenForText(address, channel -> {
-            Peer peer = peers.accept(channel);
-            HttpConnection.serve(peer, api);
-            peer.waitsForStart(text, true);
-        });
+    @Override
+    public void takeNew(SocketChannel channel) {
+        Peer peer = peers.accept(channel);
+        HttpConnection.serve(peer, api);
+        peer.waitsForStart(text, true);
     }
 
     @Override

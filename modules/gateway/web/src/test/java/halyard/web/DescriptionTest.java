@@ -13,7 +13,7 @@ import halyard.orders.RiskChange;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.TradingState;
 import halyard.web.json.Terms;
-import halyard.web.socket.Closing;
+import halyard.web.net.Closing;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -99,9 +99,6 @@ final class TradingStatusQuery {
             }
         }
 
-
-
-
         @Override
         public void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {
             place = new Place(position, historyOffset, null);

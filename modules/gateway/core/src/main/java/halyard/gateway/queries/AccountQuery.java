@@ -14,7 +14,8 @@ abstract class AccountQuery extends Query implements Freshness {
     final int instrument;
 
     AccountQuery(Asker asker, Queries shard, long request, int account, int instrument) {
-        super(asker.caller); this.asker = asker;
+        super(asker.caller);
+        this.asker = asker;
         this.shard = shard;
         this.request = request;
         this.account = account;
@@ -41,9 +42,6 @@ abstract class AccountQuery extends Query implements Freshness {
     public void onUnconfirmed(RejectCause cause, @Nullable Site trySite) {
         asker.reject(request, cause, trySite);
     }
-
-
-
 
     @Override
     public void onFailed(RejectCause cause) {

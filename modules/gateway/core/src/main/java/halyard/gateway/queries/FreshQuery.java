@@ -12,7 +12,8 @@ public final class FreshQuery extends Query {
     private final Freshness listener;
 
     private FreshQuery(Caller caller, Replicas replicas, Freshness listener) {
-        super(caller); this.caller = caller;
+        super(caller);
+        this.caller = caller;
         this.replicas = replicas;
         this.listener = listener;
     }
@@ -21,7 +22,6 @@ public final class FreshQuery extends Query {
     public static void start(Caller caller, Queries shard, long answerByNs, Freshness listener) {
         shard.start(new FreshQuery(caller, shard.replicas, listener), answerByNs);
     }
-
 
     @Override
     public int firm() {
@@ -33,7 +33,6 @@ public final class FreshQuery extends Query {
     public boolean isReady() {
         return !caller.is(Caller.HELD);
     }
-
 
     @Override
     public void ask(ReplicaRequests replica, long id) {

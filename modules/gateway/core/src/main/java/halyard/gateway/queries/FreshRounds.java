@@ -12,13 +12,17 @@ import java.util.function.LongConsumer;
  * long as no second site confirms one. One question serves all that were waiting, so a crowd costs the replica no more.
  */
 public final class FreshRounds {
-    private record Waiter(BooleanSupplier hasEnded, LongConsumer listener) { boolean isOver() { return hasEnded.getAsBoolean(); } }
+    private record Waiter(BooleanSupplier hasEnded, LongConsumer listener) {
+        boolean isOver() {
+            return hasEnded.getAsBoolean();
+        }
+    }
 
     private final Queries queries;
     private final List<Waiter> waiters = new ArrayList<>();
     private boolean underWay;
-/** Those that have ended are dropped whenever the list has doubled, so a shard that stays away costs no memory. */
-private int sweepAtSize;
+    /** Those that have ended are dropped whenever the list has doubled, so a shard that stays away costs no memory. */
+    private int sweepAtSize;
 
     public FreshRounds(Queries queries) {
         this.queries = queries;
@@ -26,8 +30,11 @@ private int sweepAtSize;
 
     /** The listener hears nothing during this call, nor once its wait has ended. */
     public void await(BooleanSupplier hasEnded, LongConsumer listener) {
-        if (waiters.size() >= sweepAtSize) { waiters.removeIf(Waiter::isOver); sweepAtSize = 2 * waiters.size() + 1; }
-waiters.add(new Waiter(hasEnded, listener));
+        if (waiters.size() >= sweepAtSize) {
+            waiters.removeIf(Waiter::isOver);
+            sweepAtSize = 2 * waiters.size() + 1;
+        }
+        waiters.add(new Waiter(hasEnded, listener));
         if (!underWay) {
             underWay = true;
             queries.start(new Round());
@@ -37,7 +44,6 @@ waiters.add(new Waiter(hasEnded, listener));
     private final class Round extends Query {
         /** Those that came after the question left must wait for the next. */
         private final List<Waiter> served = new ArrayList<>();
-
 
         @Override
         public void ask(ReplicaRequests replica, long id) {
@@ -55,7 +61,8 @@ waiters.add(new Waiter(hasEnded, listener));
 
         @Override
         public void onFailed(RejectCause cause) {
-            served.removeIf(Waiter::isOver); if (served.isEmpty()) {
+            served.removeIf(Waiter::isOver);
+            if (served.isEmpty()) {
                 finish();
                 askAgainIfWanted();
             } else {
@@ -64,7 +71,8 @@ waiters.add(new Waiter(hasEnded, listener));
         }
 
         private void askAgainIfWanted() {
-            waiters.removeIf(Waiter::isOver); underWay = !waiters.isEmpty();
+            waiters.removeIf(Waiter::isOver);
+            underWay = !waiters.isEmpty();
             if (underWay) {
                 queries.start(new Round());
             }

@@ -66,8 +66,6 @@ final class OpenOrdersQuery {
             }
         }
 
-
-
         @Override
         public boolean isAbandoned() {
             return failed || super.isAbandoned();

@@ -55,23 +55,29 @@ public abstract class Query {
 
     private final @Nullable Caller caller;
 
-/** A question of the gateway's own. */
-protected Query() { this(null); }
+    /** A question of the gateway's own. */
+    protected Query() {
+        this(null);
+    }
 
-/** A client's question counts against its firm, fails rather than waits, and ends with its session. */
-protected Query(@Nullable Caller caller) { this.caller = caller; }
+    /** A client's question counts against its firm, fails rather than waits, and ends with its session. */
+    protected Query(@Nullable Caller caller) {
+        this.caller = caller;
+    }
 
-public abstract void ask(ReplicaRequests replica, long id);
+    public abstract void ask(ReplicaRequests replica, long id);
 
     /** Must call {@link #finish} or {@link #retryLater}. */
     public abstract void onFailed(RejectCause cause);
 
     /** Whose share it counts against, or 0 if it is the gateway's own. */
-    public int firm() { return caller == null ? 0 : caller.firmId();
+    public int firm() {
+        return caller == null ? 0 : caller.firmId();
     }
 
     /** Whether the query would rather wait for a replica than fail. */
-    public boolean isPatient() { return caller == null;
+    public boolean isPatient() {
+        return caller == null;
     }
 
     public boolean needsIndex() {
@@ -97,7 +103,8 @@ public abstract void ask(ReplicaRequests replica, long id);
         return true;
     }
 
-    public boolean isAbandoned() { return caller != null && !caller.isOpen();
+    public boolean isAbandoned() {
+        return caller != null && !caller.isOpen();
     }
 
     public void onFresh(long position) {}

@@ -46,11 +46,9 @@ final class VerdictRound {
         private final Replicas replicas;
 
         Part(Replicas replicas) {
-            super(VerdictRound.this.caller); this.replicas = replicas;
+            super(VerdictRound.this.caller);
+            this.replicas = replicas;
         }
-
-
-
 
         @Override
         public @Nullable ReplicaLink addressee(Replicas all) {

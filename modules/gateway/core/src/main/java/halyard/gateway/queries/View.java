@@ -1,8 +1,8 @@
 package halyard.gateway.queries;
 
-import org.jspecify.annotations.Nullable;
 import halyard.gateway.base.Caller;
 import halyard.gateway.uplink.ReplicaRequests;
+import org.jspecify.annotations.Nullable;
 
 /** A query for open orders and sequence numbers at one position. It is read a page at a time. */
 public abstract class View extends Query {
@@ -35,9 +35,12 @@ public abstract class View extends Query {
 
     private final Scope scope;
 
-    protected View(Scope scope) { this(scope, null); }
+    protected View(Scope scope) {
+        this(scope, null);
+    }
 
-protected View(Scope scope, @Nullable Caller caller) { super(caller);
+    protected View(Scope scope, @Nullable Caller caller) {
+        super(caller);
         this.scope = scope;
     }
 

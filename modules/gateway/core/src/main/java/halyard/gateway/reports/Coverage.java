@@ -1,9 +1,9 @@
 package halyard.gateway.reports;
 
-import java.util.function.Consumer;
 import halyard.gateway.uplink.EventFilter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Keeps readers' topics in the {@link EventFilter}, and tells each reader from where the live stream covers it. */
 final class Coverage {
@@ -39,7 +39,12 @@ final class Coverage {
         if (!eventFilter.onEcho(version)) {
             return false;
         }
-        uncovered.removeIf(reader -> { if (!reader.ended && cover(reader, live)) { onCovered.accept(reader); } return reader.ended || reader.coveredFrom != null; });
+        uncovered.removeIf(reader -> {
+            if (!reader.ended && cover(reader, live)) {
+                onCovered.accept(reader);
+            }
+            return reader.ended || reader.coveredFrom != null;
+        });
         return true;
     }
 

@@ -1,14 +1,12 @@
 package halyard.gateway.reports;
 
-import halyard.gateway.base.Waitlist;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.Waitlist;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.queries.FreshRounds;
 import halyard.gateway.queries.Queries;
 import halyard.gateway.uplink.Replicas;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a reader only from a cursor that lies in the shard's present history, and refuses any other. */
@@ -105,9 +103,11 @@ public final class CursorCheck {
         return claims.isEmpty() || !streams.isStarted() ? Long.MAX_VALUE : Streams.POLL_NS;
     }
 
-    private boolean isSettled(Claim claim) { return claim.reader.ended || (streams.isStarted() && settle(claim)); }
+    private boolean isSettled(Claim claim) {
+        return claim.reader.ended || (streams.isStarted() && settle(claim));
+    }
 
-/** Returns whether nothing is left to find out for now. */
+    /** Returns whether nothing is left to find out for now. */
     private boolean settle(Claim claim) {
         Reader reader = claim.reader;
         Cursor cursor = claim.cursor;

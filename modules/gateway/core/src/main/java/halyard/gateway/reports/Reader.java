@@ -89,9 +89,9 @@ public final class Reader {
     boolean lacksAll;
 
     /** It is in no list of its stream's until the live stream covers it. */
-boolean awaitsCover;
+    boolean awaitsCover;
 
-boolean live;
+    boolean live;
     boolean ended;
     /** It must leave its scan at the end of the block. */
     boolean backedUp;

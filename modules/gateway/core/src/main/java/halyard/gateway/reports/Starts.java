@@ -1,13 +1,11 @@
 package halyard.gateway.reports;
 
-import halyard.gateway.base.Waitlist;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.Waitlist;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.queries.FreshRounds;
 import halyard.gateway.reports.FirstLogon.Origin;
 import halyard.gateway.uplink.Replicas;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -68,7 +66,8 @@ public final class Starts {
     }
 
     void work() {
-        awaitingCuts.look(); awaitingStream.look();
+        awaitingCuts.look();
+        awaitingStream.look();
     }
 
     private void startFrom(Reader reader, Origin origin, long now) {

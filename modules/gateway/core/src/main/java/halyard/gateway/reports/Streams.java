@@ -1,12 +1,12 @@
 package halyard.gateway.reports;
 
-import halyard.gateway.base.Waitlist;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.Position;
+import halyard.gateway.base.Waitlist;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.queries.Queries;
@@ -14,7 +14,6 @@ import halyard.gateway.queries.SessionRecords;
 import halyard.gateway.uplink.EventFilter;
 import halyard.orders.SessionRecord;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntCounterMap;
@@ -47,7 +46,8 @@ public final class Streams {
     /** Those that are neither live nor in a replay, and have yet to be looked at. */
     private final ArrayDeque<Reader> loose = new ArrayDeque<>();
     /** Those that wait for their clients, or for their logons' answers. */
-    private final Waitlist<Reader> blocked = new Waitlist<>(reader -> reader.ended || (isReady(reader) && loose.add(reader)));
+    private final Waitlist<Reader> blocked =
+            new Waitlist<>(reader -> reader.ended || (isReady(reader) && loose.add(reader)));
 
     private final Int2IntCounterMap feedsByFirm = new Int2IntCounterMap(0);
     /** A reader can join a scan only between blocks. */
@@ -122,7 +122,12 @@ public final class Streams {
 
     /** Returns whether the live stream covers more from now on. */
     public boolean onFiltered(long version) {
-        return coverage.onEcho(version, live, reader -> { if (reader.awaitsCover) { reader.awaitsCover = false; loose.add(reader); } });
+        return coverage.onEcho(version, live, reader -> {
+            if (reader.awaitsCover) {
+                reader.awaitsCover = false;
+                loose.add(reader);
+            }
+        });
     }
 
     /** Where a reader starts that wants nothing from before.  It lies before all others until the stream has started. */
@@ -210,7 +215,10 @@ public final class Streams {
         while (!loose.isEmpty()) {
             Reader reader = loose.remove();
             skipToRecord(reader);
-            if (reader.coveredFrom == null) { reader.awaitsCover = true; } else if (!isReady(reader)) { blocked.add(reader);
+            if (reader.coveredFrom == null) {
+                reader.awaitsCover = true;
+            } else if (!isReady(reader)) {
+                blocked.add(reader);
             } else if (!tryToGoLive(reader)) {
                 replay(reader);
             }

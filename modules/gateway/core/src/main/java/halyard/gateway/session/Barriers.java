@@ -1,9 +1,9 @@
 package halyard.gateway.session;
 
-import halyard.gateway.base.Waitlist;
 import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.Deadline;
+import halyard.gateway.base.Waitlist;
 import halyard.gateway.queries.Asker;
 import halyard.gateway.reports.SessionReports;
 import halyard.gateway.reports.Streams;
@@ -11,8 +11,6 @@ import halyard.orders.Generation;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Has connections' generations journaled on shards, and answers once their reports have come that far.  */

@@ -1,6 +1,5 @@
 package halyard.gateway.session;
 
-import halyard.gateway.base.Waitlist;
 import halyard.events.EventReader;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.ByShard;
@@ -11,6 +10,7 @@ import halyard.gateway.base.CoreLimits;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.SharedLimits;
+import halyard.gateway.base.Waitlist;
 import halyard.gateway.directory.DirectoryCopies;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.directory.Login;

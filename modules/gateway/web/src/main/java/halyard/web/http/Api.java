@@ -14,8 +14,6 @@ import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.runtime.Loop;
 import halyard.venue.Venue;
-import halyard.web.WebServer;
-import halyard.web.WebThreads;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Cuts;
 import halyard.web.json.Field;
@@ -27,7 +25,10 @@ import halyard.web.json.Risk;
 import halyard.web.market.MarketData;
 import halyard.web.net.Allowance;
 import halyard.web.net.Peer;
+import halyard.web.net.Receiver;
+import halyard.web.net.WebThreads;
 import halyard.web.socket.SocketServer;
+import halyard.web.socket.WebPort;
 import halyard.web.viewers.Viewers;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -41,7 +42,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request to what answers it. */
@@ -54,13 +55,14 @@ public final class Api {
     private static final int LIMIT_RETRY_MS = 100;
 
     final HttpDate date;
-    final PoolThread<WebServer> thread;
+    final PoolThread<Receiver> thread;
 
     private final Host host;
     private final WebThreads threads;
     private final Viewers viewers;
     private final Loop loop;
     private final TextCore text;
+    private final GatewayCore core;
     private final MarketData market;
     private final SocketServer sockets;
     private final SharedSessions sessions;
@@ -69,18 +71,19 @@ public final class Api {
     private final byte[] description = readDescription();
     private final Allowance keylessRequests = new Allowance(KEYLESS_PER_SECOND);
 
-    public Api(Host host, WebThreads threads, TextCore text, Viewers viewers, MarketData market, SocketServer sockets) {
-        this.host = host;
-        this.threads = threads;
-        this.viewers = viewers;
+    public Api(WebPort port, SocketServer sockets) {
+        host = port.host();
+        threads = port.threads();
+        viewers = port.viewers();
         thread = threads.own();
         loop = thread.loop();
-        this.text = text;
-        this.market = market;
+        text = port.text();
+        core = text.core;
+        market = port.market();
         this.sockets = sockets;
         date = new HttpDate(loop);
-        sessions = new SharedSessions(host.venue().current().shardCount(), host.limits(), text.meters);
-        fillPages = new FillPage.Shared(sessions.shardCount, new ArrayList<>(), text::later);
+        sessions = new SharedSessions(core, host.limits(), text.meters);
+        fillPages = new FillPage.Shared(core.shards.length, new ArrayList<>(), text::later);
     }
 
     /** A WebSocket's handshake may have a hurried logon behind it. */
@@ -96,7 +99,7 @@ public final class Api {
                 && sockets.upgrade(peer, request, isViewer);
     }
 
-    PoolThread<WebServer> threadFor(HttpRequest request, @Nullable Login login) {
+    PoolThread<Receiver> threadFor(HttpRequest request, @Nullable Login login) {
         if (request.uri().startsWith(Route.CLEARING)) {
             return request.uri().startsWith(Route.CLEARING_TRADES.path)
                     ? threads.forClearingTrades()
@@ -111,21 +114,21 @@ public final class Api {
     @Nullable
     Login loginOf(HttpRequest request) {
         String key = keyOf(request);
-        return key == null ? null : text.core.logins().findEvenIfStale(key);
+        return key == null ? null : core.logins().findEvenIfStale(key);
     }
 
     boolean isKeyInDoubt(HttpRequest request) {
         String key = keyOf(request);
-        return key != null && !text.core.isSurelyBad(key);
+        return key != null && !core.isSurelyBad(key);
     }
 
     /** Starts an action, or refuses a request. It leaves a query for {@link #query}. */
-    void accept(Exchange exchange, byte[] body) {
+    void accept(Exchange exchange, byte[] body, ActionLine actions) {
         exchange.started = true;
         // Its next request could be an order.
         exchange.endsConnection |= threads.isFeedThread();
         String path = new QueryStringDecoder(exchange.request.uri()).rawPath();
-        Route route = Route.of(exchange, path);
+        Route route = exchange.findRoute(path);
         if (route == null) {
             return;
         }
@@ -139,19 +142,19 @@ public final class Api {
             return;
         }
         ActionKind kind = route.kind;
-        if (!route.isAction() && !keyless && text.core.logins().areStale()) {
+        if (!route.isAction() && !keyless && core.logins().areStale()) {
             // An action goes on, since a resubmission is owed its first outcome.
             exchange.reject(RejectCause.UNREACHABLE, LIMIT_RETRY_MS, null);
         } else if (!route.isAction()) {
             exchange.route = route;
             exchange.started = false;
-            exchange.connection.actions.watch(exchange);
+            actions.watch(exchange);
         } else if (path.length() < exchange.request.uri().length()) {
             exchange.invalid("an action takes its fields in the body, and none in the URL");
         } else {
             boolean isShed = kind != null && !kind.isUrgent() && exchange.deadline.isShed();
             exchange.endsConnection |= isShed && exchange.peer().isOverrun();
-            exchange.connection.actions.add(exchange, kind, () -> start(exchange, kind, body));
+            actions.add(exchange, kind, () -> onCore(exchange, login -> act(exchange, Fields.ofJson(body), login)));
         }
     }
 
@@ -159,19 +162,30 @@ public final class Api {
         text.later(step);
     }
 
-    private void start(Exchange exchange, @Nullable ActionKind kind, byte[] body) {
-        if (exchange.asked == Route.MASS_QUOTE) {
-            onCore(exchange, (core, login) -> massQuote(exchange, Fields.ofJson(body), core, login));
-        } else if (exchange.asked == Route.CHANGE_RISK) {
-            onCore(
-                    exchange,
-                    (core, login) ->
-                            callRisk(exchange, Risk.change(Fields.ofJson(body), Action.NO_ATTEMPT, core), core, login));
-        } else if (kind == null) {
-            onCore(exchange, (core, login) -> massCancel(exchange, Fields.ofJson(body), core, login));
+    private void act(Exchange exchange, Fields fields, Login login) {
+        Route route = Objects.requireNonNull(exchange.asked);
+        if (route == Route.MASS_QUOTE) {
+            sessions.use(login, sessionOf(fields), exchange, session -> session.massQuote(exchange, fields));
+        } else if (route == Route.CHANGE_RISK) {
+            callRisk(exchange, Risk.change(fields, Action.NO_ATTEMPT, core), login);
+        } else if (route.kind == null) {
+            MassCancel cancel = Requests.massCancel(fields, core);
+            fields.requireAllRead();
+            sessions.use(login, 0, exchange, session -> session.massCancel(exchange, cancel));
         } else {
-            onCore(exchange, (core, login) -> act(exchange, kind, Fields.ofJson(body), core, login));
+            Requests.Attempt attempt = Requests.attempt(route.kind, fields, core);
+            int number = sessionOf(fields);
+            fields.requireAllRead();
+            sessions.use(login, number, exchange, session -> session.submit(exchange, attempt));
         }
+    }
+
+    private static int sessionOf(Fields fields) {
+        return (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
+    }
+
+    private void callRisk(Exchange exchange, Risk.Call call, Login login) {
+        sessions.use(login, 0, exchange, session -> session.callRisk(exchange, call));
     }
 
     void query(Exchange exchange) {
@@ -185,30 +199,39 @@ public final class Api {
 
     private void query(Exchange exchange, Route route, Fields fields) {
         switch (route) {
-            case ORDER_STATUS -> onCore(exchange, (core, login) -> askStatus(exchange, fields, core, login));
-            case OPEN_ORDERS -> onCore(exchange, (core, login) -> askOpenOrders(exchange, fields, core, login));
-            case RISK ->
-                onCore(exchange, (core, login) -> callRisk(exchange, Risk.question(fields, core), core, login));
-            case FILLS -> onCore(exchange, (core, login) -> FillPage.start(fillPages, exchange, fields, core, login));
+            case ORDER_STATUS ->
+                onCore(exchange, login -> {
+                    Requests.OrderName name = Requests.orderName(fields, core);
+                    fields.requireAllRead();
+                    sessions.use(login, 0, exchange, session -> session.askStatus(exchange, name));
+                });
+            case OPEN_ORDERS ->
+                onCore(exchange, login -> {
+                    Requests.Scope scope = Requests.scope(fields, core);
+                    fields.requireAllRead();
+                    sessions.use(login, 0, exchange, session -> session.askOpenOrders(exchange, scope));
+                });
+            case RISK -> onCore(exchange, login -> callRisk(exchange, Risk.question(fields, core), login));
+            case FILLS -> onCore(exchange, login -> FillPage.start(fillPages, exchange, fields, core, login));
             case CLEARING_TRADES, CLEARING_ORDERS ->
-                onCore(exchange, (core, login) -> ClearingStream.start(clearingStreams, exchange, fields, core, login));
+                onCore(exchange, login -> ClearingStream.start(clearingStreams, exchange, fields, core, login));
             case VENUE -> {
                 fields.requireAllRead();
-                onCore(exchange, (core, login) -> exchange.answer(describeVenue(core, login)));
+                onCore(exchange, login -> exchange.answer(describeVenue(login)));
             }
             case INSTRUMENTS -> {
                 fields.requireAllRead();
-                market.instruments(text.core, exchange, json -> exchange.respond(HttpResponseStatus.OK, json));
+                market.instruments(core, exchange, json -> exchange.respond(HttpResponseStatus.OK, json));
             }
-            case TRADING_STATUS -> market.tradingStatus(fields, exchange.connection.peer.isStranger(), exchange);
-            case DEPTH -> market.depth(fields, exchange.connection.peer.isStranger(), exchange);
+            case TRADING_STATUS -> market.tradingStatus(fields, exchange.peer().isStranger(), exchange);
+            case DEPTH -> market.depth(fields, exchange.peer().isStranger(), exchange);
             case TRADES -> market.trades(fields, exchange);
             case TICKER -> market.ticker(fields, exchange);
             case CANDLES -> market.candles(fields, exchange);
             case MARKET -> stream(exchange, fields);
             case CUTS -> {
                 fields.requireAllRead();
-                listCuts(exchange, text.core);
+                listCuts(exchange);
             }
             case OPENAPI -> exchange.respond(HttpResponseStatus.OK, description);
             default -> {
@@ -234,68 +257,16 @@ public final class Api {
                 () -> login == null ? viewers.arePublic() : host.logins().renew(login) != null);
     }
 
-    private void act(Exchange exchange, ActionKind kind, Fields fields, GatewayCore core, Login login) {
-        Requests.Attempt attempt = Requests.attempt(kind, fields, core);
-        int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
-        fields.requireAllRead();
-        SharedSession session = sessions.find(core, login, number, exchange);
-        if (session != null) {
-            session.submit(exchange, attempt);
-        }
-    }
-
-    private void massCancel(Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        MassCancel cancel = Requests.massCancel(fields, core);
-        fields.requireAllRead();
-        SharedSession session = sessions.find(core, login, 0, exchange);
-        if (session != null) {
-            session.massCancel(exchange, cancel);
-        }
-    }
-
-    private void massQuote(Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
-        SharedSession session = sessions.find(core, login, number, exchange);
-        if (session != null) {
-            session.massQuote(exchange, fields);
-        }
-    }
-
-    private void callRisk(Exchange exchange, Risk.Call call, GatewayCore core, Login login) {
-        SharedSession session = sessions.find(core, login, 0, exchange);
-        if (session != null) {
-            session.callRisk(exchange, call);
-        }
-    }
-
-    private void askStatus(Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        Requests.OrderName name = Requests.orderName(fields, core);
-        fields.requireAllRead();
-        SharedSession session = sessions.find(core, login, 0, exchange);
-        if (session != null) {
-            session.askStatus(exchange, name);
-        }
-    }
-
-    private void askOpenOrders(Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        Requests.Scope scope = Requests.scope(fields, core);
-        fields.requireAllRead();
-        SharedSession session = sessions.find(core, login, 0, exchange);
-        if (session != null) {
-            session.askOpenOrders(exchange, scope);
-        }
-    }
-
     /** A gateway that is out of touch with a shard must not say that it has had no cut. */
-    private void listCuts(Exchange exchange, GatewayCore core) {
+    private void listCuts(Exchange exchange) {
         if (Arrays.stream(core.shards).allMatch(shard -> shard.reports.cursors.cuts.areAllKnown())) {
-            exchange.answer(Cuts.all(core, sessions.shardCount));
+            exchange.answer(Cuts.all(core, core.shards.length));
         } else {
             exchange.reject(RejectCause.UNREACHABLE, LIMIT_RETRY_MS, null);
         }
     }
 
-    private JsonOut describeVenue(GatewayCore core, Login login) {
+    private JsonOut describeVenue(Login login) {
         Venue venue = host.venue().current();
         JsonOut out = Reports.welcome("venue", venue, host.site(), login).array("shards");
         for (int shard = 0; shard < venue.shardCount(); shard++) {
@@ -308,12 +279,12 @@ public final class Api {
     }
 
     /** The key is checked again, since it may have been revoked while the request waited its turn. */
-    private void onCore(Exchange exchange, BiConsumer<GatewayCore, Login> work) {
+    private void onCore(Exchange exchange, Consumer<Login> work) {
         exchange.peer().guard(() -> {
             Login login = authenticate(exchange);
             try {
                 if (login != null) {
-                    work.accept(text.core, login);
+                    work.accept(login);
                 }
             } catch (BadRequest e) {
                 e.tell(exchange);
@@ -340,7 +311,7 @@ public final class Api {
     }
 
     private @Nullable Login authenticate(Exchange exchange) {
-        Login login = exchange.login == null ? null : text.core.logins().renew(exchange.login);
+        Login login = exchange.login == null ? null : core.logins().renew(exchange.login);
         if (login == null) {
             refuseKey(exchange);
             return null;

@@ -2,8 +2,8 @@ package halyard.web.http;
 
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
+import halyard.web.net.Closing;
 import halyard.web.net.Peer;
-import halyard.web.socket.Closing;
 import halyard.web.viewers.Viewer;
 import halyard.web.viewers.Viewers;
 import io.netty.handler.codec.DecoderException;

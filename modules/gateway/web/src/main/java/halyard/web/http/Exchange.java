@@ -5,6 +5,7 @@ import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.Login;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import halyard.web.json.BadRequest;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
 import halyard.web.json.Reports;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its answer. The first answer counts. */
@@ -34,7 +36,8 @@ final class Exchange implements Reply {
     private static final int OWN_BYTES = 768;
     private static final int HEAD_BYTES = 256;
 
-    final HttpConnection connection;
+    private final Peer peer;
+    private final Runnable abandonQueries;
     /** Its line alone. The headers could be most of what a long pipeline keeps. */
     final HttpRequest request;
 
@@ -68,8 +71,9 @@ final class Exchange implements Reply {
     boolean started;
     boolean endsConnection;
 
-    Exchange(HttpConnection connection, HttpRequest request, @Nullable Login login, int bodyBytes) {
-        this.connection = connection;
+    Exchange(Peer peer, Runnable abandonQueries, HttpRequest request, @Nullable Login login, int bodyBytes) {
+        this.peer = peer;
+        this.abandonQueries = abandonQueries;
         this.request = new DefaultHttpRequest(
                 request.protocolVersion(), request.method(), request.uri(), EmptyHttpHeaders.INSTANCE, false);
         this.login = login;
@@ -78,7 +82,7 @@ final class Exchange implements Reply {
                 && !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
         isPreflight = HttpRules.isPreflight(request);
         keptBytes = OWN_BYTES + request.method().name().length() + request.uri().length() + bodyBytes;
-        deadline = connection.peer.newDeadline();
+        deadline = peer.newDeadline();
         endsConnection = !HttpUtil.isKeepAlive(request);
     }
 
@@ -106,12 +110,39 @@ final class Exchange implements Reply {
 
     @Override
     public Peer peer() {
-        return connection.peer;
+        return peer;
     }
 
     @Override
     public long answerByNs() {
         return deadline.answerByNs();
+    }
+
+    /** Answers it if there is no such route. */
+    @Nullable
+    Route findRoute(String path) {
+        HttpMethod method = request.method();
+        for (Route route : Route.ALL) {
+            if (route.path.equals(path)
+                    && route.method().equals(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method)) {
+                return route;
+            }
+        }
+        String allowed = Route.ALL.stream()
+                .filter(route -> route.path.equals(path))
+                .map(route -> route.isAction() ? "POST" : "GET, HEAD")
+                .collect(Collectors.joining(", "));
+        if (allowed.isEmpty()) {
+            refuse(HttpResponseStatus.NOT_FOUND, "there is no path " + BadRequest.quote(path) + "; see /openapi.json");
+        } else if (isPreflight && Route.ALL.stream().anyMatch(route -> route.path.equals(path) && route.isPublic())) {
+            headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "*");
+            respond(HttpResponseStatus.OK, new byte[] {'{', '}'});
+        } else {
+            headers.set(HttpHeaderNames.ALLOW, allowed);
+            refuse(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path takes " + allowed);
+        }
+        return null;
     }
 
     void unavailable(String reason, int retryAfterMs) {
@@ -133,7 +164,8 @@ final class Exchange implements Reply {
         if (answer == null) {
             status = how;
             answer = json;
-            connection.onAnswered(json.length);
+            peer.hold(json.length);
+            peer.markDue();
             markOver();
         }
     }
@@ -155,7 +187,7 @@ final class Exchange implements Reply {
 
     /** Sends the head of an answer that lasts as long as the connection. Returns false if that has closed, as it does after a HEAD. */
     boolean beginEndlessAnswer(CharSequence contentType) {
-        connection.abandonQueries();
+        abandonQueries.run();
         headers.add(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)

@@ -5,8 +5,8 @@ import halyard.adapter.HttpRules;
 import halyard.gateway.directory.Login;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.DetachedChannel;
-import halyard.web.WebServer;
 import halyard.web.net.Peer;
+import halyard.web.net.Receiver;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DecoderException;
@@ -52,8 +52,9 @@ public final class HttpConnection implements Peer.Protocol {
     private static final AsciiString TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
-    final Peer peer;
-    final ActionLine actions;
+    private final Peer peer;
+    private final ActionLine actions;
+    private final Runnable abandonQueries = this::abandonQueries;
 
     private final Api api;
     private final RequestDecoder decoder;
@@ -176,7 +177,7 @@ public final class HttpConnection implements Peer.Protocol {
     }
 
     /** No mass cancel waits for them any longer. */
-    void abandonQueries() {
+    private void abandonQueries() {
         exchanges.stream().filter(exchange -> exchange.route != null).forEach(Exchange::markOver);
     }
 
@@ -185,13 +186,8 @@ public final class HttpConnection implements Peer.Protocol {
         return decoder.keptBytes() + (head == null ? 0 : head.uri().length() + body.length);
     }
 
-    void onAnswered(int length) {
-        peer.hold(length);
-        peer.markDue();
-    }
-
     /** Returns whether the request is for another thread. A proxy's connection may bring those of many firms. */
-    private boolean leavesFor(PoolThread<WebServer> worker, HttpRequest request) {
+    private boolean leavesFor(PoolThread<Receiver> worker, HttpRequest request) {
         if (worker.equals(api.thread)) {
             return false;
         }
@@ -270,13 +266,13 @@ public final class HttpConnection implements Peer.Protocol {
             refuseAndEnd(HttpResponseStatus.BAD_REQUEST, "pipeline at most 16 requests without a key");
             return;
         }
-        var exchange = new Exchange(this, request, login, body.length);
+        var exchange = new Exchange(peer, abandonQueries, request, login, body.length);
         exchange.isKeyInDoubt = isKeyInDoubt;
         exchange.endsConnection |= isOneTooMany; // Its key may be good, so it is not called invalid.
 
         exchanges.add(exchange);
         peer.hold(exchange.keptBytes);
-        api.accept(exchange, body);
+        api.accept(exchange, body, actions);
         body = NOTHING;
         ending = exchange.endsConnection;
         if (!exchange.started || !hasRoom()) {
@@ -319,7 +315,8 @@ public final class HttpConnection implements Peer.Protocol {
             ending = true;
             HttpMethod method = head == null ? HttpMethod.GET : head.method();
             head = null;
-            var exchange = new Exchange(this, new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, "/"), null, 0);
+            var exchange = new Exchange(
+                    peer, abandonQueries, new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, "/"), null, 0);
             peer.hold(exchange.keptBytes);
             exchange.started = true;
             exchange.endsConnection = true;

@@ -2,13 +2,8 @@ package halyard.web.http;
 
 import halyard.gateway.directory.Login;
 import halyard.orders.ActionKind;
-import halyard.web.json.BadRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Every path. Those of actions take POST, and the others GET. */
@@ -40,7 +35,7 @@ enum Route {
 
     static final String CLEARING = "/v1/clearing/";
 
-    private static final List<Route> ALL = List.of(values());
+    static final List<Route> ALL = List.of(values());
 
     final String path;
     final @Nullable ActionKind kind;
@@ -48,35 +43,6 @@ enum Route {
     Route(String path, @Nullable ActionKind kind) {
         this.path = path;
         this.kind = kind;
-    }
-
-    /** Answers the exchange if there is no such route. */
-    static @Nullable Route of(Exchange exchange, String path) {
-        HttpMethod asked = exchange.request.method();
-        for (Route route : ALL) {
-            if (route.path.equals(path)
-                    && route.method().equals(asked.equals(HttpMethod.HEAD) ? HttpMethod.GET : asked)) {
-                return route;
-            }
-        }
-        String allowed = Arrays.stream(values())
-                .filter(route -> route.path.equals(path))
-                .map(route -> route.isAction() ? "POST" : "GET, HEAD")
-                .collect(Collectors.joining(", "));
-        if (allowed.isEmpty()) {
-            exchange.refuse(
-                    HttpResponseStatus.NOT_FOUND, "there is no path " + BadRequest.quote(path) + "; see /openapi.json");
-        } else if (exchange.isPreflight
-                && ALL.stream().anyMatch(route -> route.path.equals(path) && route.isPublic())) {
-            exchange.headers
-                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "*");
-            exchange.respond(HttpResponseStatus.OK, new byte[] {'{', '}'});
-        } else {
-            exchange.headers.set(HttpHeaderNames.ALLOW, allowed);
-            exchange.refuse(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path takes " + allowed);
-        }
-        return null;
     }
 
     HttpMethod method() {

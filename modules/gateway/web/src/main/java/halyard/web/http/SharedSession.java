@@ -3,6 +3,7 @@ package halyard.web.http;
 import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
+import halyard.gateway.base.FairBudget;
 import halyard.gateway.base.Meters;
 import halyard.gateway.directory.Login;
 import halyard.gateway.orders.IdTexts;
@@ -57,7 +58,9 @@ final class SharedSession extends QuietClient {
         }
     }
 
-    private final SharedSessions sessions;
+    private final FairBudget listBudget;
+    private final Meters meters;
+    private final Runnable onGone;
     private final GatewayCore core;
     private final int key;
     private final Session session;
@@ -71,12 +74,14 @@ final class SharedSession extends QuietClient {
     private long lastRequest;
     private long usedNs;
 
-    SharedSession(SharedSessions sessions, GatewayCore core, Login login, int key) {
-        this.sessions = sessions;
+    SharedSession(FairBudget listBudget, Meters meters, Runnable onGone, GatewayCore core, Login login, int key) {
+        this.listBudget = listBudget;
+        this.meters = meters;
+        this.onGone = onGone;
         this.core = core;
         this.key = key;
         quotes = new MassQuotes(core);
-        receipts = new Receipt[sessions.shardCount + 1];
+        receipts = new Receipt[core.shards.length + 1];
         session = core.open(login, SessionKey.number(key), List.of(), this);
     }
 
@@ -116,14 +121,13 @@ final class SharedSession extends QuietClient {
 
     void askOpenOrders(Exchange exchange, Requests.Scope scope) {
         queries.put(
-                nextRequest(),
-                new Query(exchange, null, new OrderList(exchange, SessionKey.firm(key), sessions.listBudget)));
+                nextRequest(), new Query(exchange, null, new OrderList(exchange, SessionKey.firm(key), listBudget)));
         session.queries.openOrders(lastRequest, scope.account(), scope.instrument(), exchange.deadline);
     }
 
     @Override
     public Meters meters() {
-        return sessions.meters;
+        return meters;
     }
 
     @Override
@@ -133,12 +137,12 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onOriginalAck(long request, EventReader event) {
-        answer(request, event, sessions.shardCount, false);
+        answer(request, event, core.shards.length, false);
     }
 
     @Override
     public void onRepeat(long request, EventReader event) {
-        answer(request, event, sessions.shardCount, true);
+        answer(request, event, core.shards.length, true);
     }
 
     @Override
@@ -148,7 +152,7 @@ final class SharedSession extends QuietClient {
 
     private void answer(long request, EventReader event, int slot, boolean wasUsed) {
         if (MassQuotes.owns(request)) {
-            quotes.onAnswer(request, event, slot == sessions.shardCount, wasUsed);
+            quotes.onAnswer(request, event, slot == core.shards.length, wasUsed);
             return;
         }
         Waiter waiter = waiters.get(request);
@@ -167,7 +171,7 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        int slot = repeat ? sessions.shardCount : shardOf(event);
+        int slot = repeat ? core.shards.length : shardOf(event);
         Receipt receipt = receipts[slot];
         if (receipt != null && !own.maker && receipt.position == event.position) {
             Reports.trade(receipt.json.object(), event, own, receipt.waiter.instrument)
@@ -238,13 +242,13 @@ final class SharedSession extends QuietClient {
         }
         if (waiters.isEmpty() && queries.isEmpty() && core.awakeNs() - usedNs > IDLE_LIMIT_NS) {
             session.close();
-            sessions.forget(key);
+            onGone.run();
         }
     }
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        sessions.forget(key);
+        onGone.run();
         quotes.onSessionEnded();
         List.copyOf(waiters.keySet()).forEach(this::onUnknown);
         Map.copyOf(queries).forEach((request, query) -> {
@@ -292,6 +296,6 @@ final class SharedSession extends QuietClient {
     }
 
     private int shardOf(EventReader event) {
-        return Sharding.shardOf(event.action.instrument, sessions.shardCount);
+        return Sharding.shardOf(event.action.instrument, core.shards.length);
     }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import halyard.venue.Step;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -292,5 +293,18 @@ public final class Fields {
 
     private void note(String latest) {
         problem = Objects.requireNonNullElse(problem, latest);
+    }
+
+    long steps(Field field, Step step, long min, long max) {
+        long count;
+        try {
+            count = step.count(decimal(field));
+        } catch (IllegalArgumentException e) {
+            throw new BadRequest(field + ": " + e.getMessage());
+        }
+        if (count < min || count > max) {
+            throw new BadRequest(field + " must be from " + step.format(min) + " to " + step.format(max));
+        }
+        return count;
     }
 }

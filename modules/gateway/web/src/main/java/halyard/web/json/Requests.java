@@ -10,7 +10,6 @@ import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
-import halyard.venue.Step;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,10 +44,10 @@ public final class Requests {
         if (action.hasPrice()
                 && !((kind == ActionKind.NEW || action.terms().hasStop())
                         && MARKET.equalsIgnoreCase(fields.text(Field.PRICE)))) {
-            action.price = steps(fields, Field.PRICE, name.instrument.tick(), 1, Action.MAX_PRICE);
+            action.price = fields.steps(Field.PRICE, name.instrument.tick(), 1, Action.MAX_PRICE);
         }
         if (action.hasQuantity()) {
-            action.quantity = steps(fields, Field.QUANTITY, name.instrument.lot(), 1, Action.MAX_QUANTITY);
+            action.quantity = fields.steps(Field.QUANTITY, name.instrument.lot(), 1, Action.MAX_QUANTITY);
         }
         // A client that doesn't say may well be sending an ID again, and is then owed its first outcome.
         return new Attempt(action, name.instrument, fields.flag(Field.RESUBMISSION, true));
@@ -138,9 +137,9 @@ public final class Requests {
         long bid = quoted(entry, Field.BID_QUANTITY, Field.BID_PRICE, instrument);
         long offer = quoted(entry, Field.OFFER_QUANTITY, Field.OFFER_PRICE, instrument);
         quote.setQuote(
-                bid == 0 ? 0 : steps(entry, Field.BID_PRICE, instrument.tick(), 1, Action.MAX_PRICE),
+                bid == 0 ? 0 : entry.steps(Field.BID_PRICE, instrument.tick(), 1, Action.MAX_PRICE),
                 bid,
-                offer == 0 ? 0 : steps(entry, Field.OFFER_PRICE, instrument.tick(), 1, Action.MAX_PRICE),
+                offer == 0 ? 0 : entry.steps(Field.OFFER_PRICE, instrument.tick(), 1, Action.MAX_PRICE),
                 offer);
         entry.requireAllRead();
         return quote;
@@ -149,7 +148,7 @@ public final class Requests {
     private static long quoted(Fields entry, Field quantity, Field price, Instrument instrument) {
         return entry.optional(price) == null && entry.optional(quantity) == null
                 ? 0
-                : steps(entry, quantity, instrument.lot(), 0, Action.MAX_QUANTITY);
+                : entry.steps(quantity, instrument.lot(), 0, Action.MAX_QUANTITY);
     }
 
     /** The scope must be named, so that a field left out can't widen it to the whole firm. */
@@ -196,18 +195,5 @@ public final class Requests {
             throw new BadRequest(field + " must be 1 to 36 printable ASCII characters");
         }
         return id;
-    }
-
-    static long steps(Fields fields, Field field, Step step, long min, long max) {
-        long count;
-        try {
-            count = step.count(fields.decimal(field));
-        } catch (IllegalArgumentException e) {
-            throw new BadRequest(field + ": " + e.getMessage());
-        }
-        if (count < min || count > max) {
-            throw new BadRequest(field + " must be from " + step.format(min) + " to " + step.format(max));
-        }
-        return count;
     }
 }

@@ -112,6 +112,6 @@ public final class Risk {
     private static long limit(Fields fields, Field field, Step lot) {
         return NONE.equalsIgnoreCase(fields.text(field))
                 ? RiskChange.UNLIMITED
-                : Requests.steps(fields, field, lot, 0, RiskChange.UNLIMITED);
+                : fields.steps(field, lot, 0, RiskChange.UNLIMITED);
     }
 }

@@ -29,12 +29,12 @@ public final class Terms {
     static void read(Fields fields, Action action, Instrument instrument) {
         var terms = new OrderTerms();
         if (fields.optional(Field.STOP_PRICE) != null) {
-            terms.stopPrice = Requests.steps(fields, Field.STOP_PRICE, instrument.tick(), 1, Action.MAX_PRICE);
+            terms.stopPrice = fields.steps(Field.STOP_PRICE, instrument.tick(), 1, Action.MAX_PRICE);
         }
         if (action.kind == ActionKind.NEW) {
             readLife(fields, action, terms);
             if (fields.optional(Field.PEAK) != null) {
-                terms.peak = Requests.steps(fields, Field.PEAK, instrument.lot(), 1, Action.MAX_QUANTITY);
+                terms.peak = fields.steps(Field.PEAK, instrument.lot(), 1, Action.MAX_QUANTITY);
             }
             if (fields.optional(Field.SELF_TRADE) != null) {
                 terms.selfTrade = fields.choice(Field.SELF_TRADE, SelfTradeMode.class);

@@ -4,6 +4,7 @@ import halyard.adapter.TextCore;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.Login;
 import halyard.gateway.session.SocketQueue;
+import halyard.runtime.ChannelLoop;
 import halyard.runtime.DetachedChannel;
 import halyard.runtime.InputClock;
 import halyard.runtime.ReadGate;
@@ -45,6 +46,27 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         int keptBytes();
     }
 
+    /** All the sockets of its thread, which have limits in common. */
+    interface Group {
+        /** Counts it as one of that firm's, if there is room. */
+        boolean admit(Peer peer, Login login);
+
+        void forget(Peer peer);
+
+        void sweepAt(Peer peer, long loopNs);
+
+        void markDue(Peer peer);
+
+        void addBacklog(Peer peer, long bytes);
+
+        /** It may close this one, or others. */
+        void limitBacklog(Peer grown);
+
+        void recoverFrom(RuntimeException failure);
+    }
+
+    static final long NEVER = Long.MAX_VALUE;
+
     private static final long SWEEP_NS = 500_000_000;
     private static final int BYTES_A_MESSAGE = 512;
     private static final long STALL_LIMIT_NS = 10_000_000_000L;
@@ -54,9 +76,10 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     Login login;
 
     public final long serial;
-    long sweepNs = Peers.NEVER;
+    long sweepNs = NEVER;
 
-    private final Peers peers;
+    private final Group peers;
+    private final ChannelLoop loop;
     private final SocketChannel channel;
     private final SendBuffer unsent;
     private final InputClock inputClock;
@@ -82,15 +105,16 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     private long heardNs;
     private long drainedNs;
 
-    Peer(Peers peers, SocketChannel channel, long serial) {
+    Peer(Group peers, ChannelLoop loop, SocketChannel channel, long serial) {
         this.serial = serial;
         this.peers = peers;
+        this.loop = loop;
         this.channel = channel;
         inputClock = InputClock.of(channel);
         gate = ReadGate.of(channel);
         unsent = new SendBuffer(channel);
         Sockets.limitReadsPerTurn(channel);
-        heardNs = peers.nowNs();
+        heardNs = loop.nanoTime();
         drainedNs = heardNs;
     }
 
@@ -144,8 +168,8 @@ public final class Peer extends ChannelInboundHandlerAdapter {
             return;
         }
         if (on != handling) {
-            unhandledForNs = on ? peers.nowNs() - handlingChangedNs : 0;
-            handlingChangedNs = peers.nowNs();
+            unhandledForNs = on ? loop.nanoTime() - handlingChangedNs : 0;
+            handlingChangedNs = loop.nanoTime();
         }
         handling = on;
         setReading(on);
@@ -189,16 +213,16 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** Only a whole request counts, so that a trickle of bytes keeps no connection alive. */
     public void markHeard() {
-        heardNs = peers.nowNs();
+        heardNs = loop.nanoTime();
     }
 
     public long silenceNs() {
-        return peers.nowNs() - heardNs;
+        return loop.nanoTime() - heardNs;
     }
 
     /** The clock that deadlines are given in. */
     public long clockNs() {
-        return peers.nowNs();
+        return loop.nanoTime();
     }
 
     /** What is being read now came no earlier than this. */
@@ -208,44 +232,44 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** For one that has come from another thread, where its first message was {@linkplain #dueToBeReadNs due} then. */
     public void wasDueAt(long dueNs) {
-        handlingChangedNs = peers.nowNs();
+        handlingChangedNs = loop.nanoTime();
         unhandledForNs = handlingChangedNs - dueNs;
     }
 
     /** When what is being read now would have been read, had handling not been off. */
     public long dueToBeReadNs() {
-        return peers.nowNs() - (inputClock.sinceNs() < handlingChangedNs ? unhandledForNs : 0);
+        return loop.nanoTime() - (inputClock.sinceNs() < handlingChangedNs ? unhandledForNs : 0);
     }
 
     /** For the request that is being read now. */
     public Deadline newDeadline() {
         long sinceNs = inputSinceNs();
-        return new Deadline().stamp(sinceNs, dueToBeReadNs(), queue.sheds(sinceNs, peers.awakeNs()));
+        return new Deadline().stamp(sinceNs, dueToBeReadNs(), queue.sheds(sinceNs, loop.awakeNs()));
     }
 
     /** For a new order that is being shed: whether what lies behind it may get no answer in time. */
     public boolean isOverrun() {
-        return queue.isOverrun(peers.awakeNs());
+        return queue.isOverrun(loop.awakeNs());
     }
 
     /** Whether it is so far behind that its orders have lately been shed. */
     public boolean isBehind() {
-        return queue.stands(peers.awakeNs());
+        return queue.stands(loop.awakeNs());
     }
 
     /** Now, on the clock that {@link #isOverrun} goes by. */
     public long stamp() {
-        return peers.awakeNs();
+        return loop.awakeNs();
     }
 
     /** Reading has waited for the client since this {@link #stamp}. */
     public void excusePauseSince(long stamp) {
-        queue.excusePause(stamp, peers.awakeNs());
+        queue.excusePause(stamp, loop.awakeNs());
     }
 
     /** What is unread was sent after this {@link #stamp}. */
     public void excuseUpTo(long stamp) {
-        queue.excuseUpTo(Math.min(stamp, peers.awakeNs()));
+        queue.excuseUpTo(Math.min(stamp, loop.awakeNs()));
     }
 
     /** For a protocol that bounds its own output: it stays open however long nothing is read. */
@@ -297,7 +321,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(unhandled.remove());
             }
             Sockets.closeGently(channel);
-            peers.later(() -> guard(this::announceClosed));
+            loop.execute(() -> guard(this::announceClosed));
         }
     }
 
@@ -345,18 +369,18 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     void sweep() {
         recount();
-        if (open && !bearsStalls && peers.nowNs() - drainedNs > STALL_LIMIT_NS) {
+        if (open && !bearsStalls && loop.nanoTime() - drainedNs > STALL_LIMIT_NS) {
             abort();
         } else if (open && protocol != null) {
             guard(protocol::onSweep);
         }
         if (open) {
-            peers.sweepAt(this, peers.nowNs() + Math.max(SWEEP_NS, protocol == null ? 0 : protocol.restNs()));
+            peers.sweepAt(this, loop.nanoTime() + Math.max(SWEEP_NS, protocol == null ? 0 : protocol.restNs()));
         }
     }
 
     void sweepSoon() {
-        long soonNs = peers.nowNs() + SWEEP_NS;
+        long soonNs = loop.nanoTime() + SWEEP_NS;
         if (open && soonNs < sweepNs) {
             peers.sweepAt(this, soonNs);
         }
@@ -419,7 +443,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         peers.addBacklog(this, -counted);
         counted = 0;
         peers.forget(this);
-        peers.sweepAt(this, Peers.NEVER);
+        peers.sweepAt(this, NEVER);
     }
 
     private void handle(Object message) {
@@ -433,7 +457,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
             peers.recoverFrom(failure);
             close();
         } catch (Error failure) {
-            peers.fail(failure);
+            loop.fail(failure);
         } finally {
             ReferenceCountUtil.release(message);
         }
@@ -488,7 +512,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     private void flush() {
         if (unsent.flush()) {
-            drainedNs = peers.nowNs();
+            drainedNs = loop.nanoTime();
         }
         recount();
     }
@@ -499,7 +523,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         }
         long now = backlog() + held;
         if (now < counted || now == held) {
-            drainedNs = peers.nowNs();
+            drainedNs = loop.nanoTime();
         }
         peers.addBacklog(this, now - counted);
         counted = now;

@@ -20,9 +20,7 @@ import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
 
 /** All the sockets on one thread of a port, and their common limits. */
-public final class Peers {
-
-    static final long NEVER = Long.MAX_VALUE;
+public final class Peers implements Peer.Group {
 
     private static final long PEER_BACKLOG = 64 << 20;
     private static final long TOTAL_BACKLOG =
@@ -65,7 +63,7 @@ public final class Peers {
         if (strangers.size() >= limits.strangers()) {
             strangers.iterator().next().abort();
         }
-        var peer = new Peer(this, channel, ++lastSerial);
+        var peer = new Peer(this, loop, channel, ++lastSerial);
         peer.sweepSoon();
         strangers.add(peer);
         return peer;
@@ -75,7 +73,7 @@ public final class Peers {
     public long work(long nowNs) {
         while (nextSweepNs() <= nowNs) {
             Peer peer = bySweep.first();
-            sweepAt(peer, NEVER);
+            sweepAt(peer, Peer.NEVER);
             peer.sweep();
         }
         for (int count = due.size(); count > 0; count--) {
@@ -107,15 +105,8 @@ public final class Peers {
         List.copyOf(members).forEach(Peer::close);
     }
 
-    long nowNs() {
-        return loop.nanoTime();
-    }
-
-    long awakeNs() {
-        return loop.awakeNs();
-    }
-
-    boolean admit(Peer peer, Login login) {
+    @Override
+    public boolean admit(Peer peer, Login login) {
         int firm = login.firm().id();
         if (!peer.isOpen() || !places.hasRoomFor(firm) || countByFirm.get(firm) >= limits.perFirm()) {
             return false;
@@ -130,7 +121,8 @@ public final class Peers {
         return true;
     }
 
-    void forget(Peer peer) {
+    @Override
+    public void forget(Peer peer) {
         strangers.remove(peer);
         if (members.remove(peer)) {
             places.release(peer.firm());
@@ -138,19 +130,22 @@ public final class Peers {
         }
     }
 
-    void sweepAt(Peer peer, long loopNs) {
+    @Override
+    public void sweepAt(Peer peer, long loopNs) {
         bySweep.remove(peer);
         peer.sweepNs = loopNs;
-        if (loopNs != NEVER) {
+        if (loopNs != Peer.NEVER) {
             bySweep.add(peer);
         }
     }
 
-    void markDue(Peer peer) {
+    @Override
+    public void markDue(Peer peer) {
         due.add(peer);
     }
 
-    void addBacklog(Peer peer, long bytes) {
+    @Override
+    public void addBacklog(Peer peer, long bytes) {
         if (bytes != 0) {
             backlog.add(bytes);
             backlogByFirm.merge(peer.firm(), bytes, Long::sum);
@@ -158,7 +153,8 @@ public final class Peers {
     }
 
     /** Past the total, the firm that holds the most loses its largest. So none is closed for what another holds. */
-    void limitBacklog(Peer grown) {
+    @Override
+    public void limitBacklog(Peer grown) {
         if (grown.countedBacklog() > PEER_BACKLOG) {
             grown.abort();
         }
@@ -174,19 +170,12 @@ public final class Peers {
         }
     }
 
-    void recoverFrom(RuntimeException failure) {
+    @Override
+    public void recoverFrom(RuntimeException failure) {
         onFailure.accept(failure);
     }
 
-    void later(Runnable task) {
-        loop.execute(task);
-    }
-
-    void fail(Throwable cause) {
-        loop.fail(cause);
-    }
-
     private long nextSweepNs() {
-        return bySweep.isEmpty() ? NEVER : bySweep.first().sweepNs;
+        return bySweep.isEmpty() ? Peer.NEVER : bySweep.first().sweepNs;
     }
 }

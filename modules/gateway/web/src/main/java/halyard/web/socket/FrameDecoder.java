@@ -5,6 +5,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 
 /** Netty's decoder. It knows what an unfinished frame takes. */
 final class FrameDecoder extends WebSocket13FrameDecoder {
+    static final int MAX_MESSAGE_BYTES = 64 << 10;
+
     FrameDecoder(WebSocketDecoderConfig config) {
         super(config);
     }

@@ -5,6 +5,7 @@ import halyard.web.json.Cuts;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Names;
+import halyard.web.net.Closing;
 import halyard.web.net.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -145,7 +146,7 @@ abstract class JsonSocket implements Peer.Protocol {
         }
         ByteBuf whole = fragments == null ? Unpooled.buffer() : fragments;
         fragments = frame.isFinalFragment() ? null : whole;
-        if (whole.readableBytes() + frame.content().readableBytes() > SocketServer.MAX_MESSAGE_BYTES) {
+        if (whole.readableBytes() + frame.content().readableBytes() > FrameDecoder.MAX_MESSAGE_BYTES) {
             refuse(WebSocketCloseStatus.MESSAGE_TOO_BIG, "a message may have 64 KiB");
             return;
         }

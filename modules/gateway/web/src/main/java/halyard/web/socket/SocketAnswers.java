@@ -26,14 +26,14 @@ final class SocketAnswers {
     /** They gather the answers to their entries, which are not sent one by one. */
     final MassQuotes quotes;
 
-    private final SocketConnection connection;
+    private final SessionSocket connection;
 
     /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
     private final Map<Long, StatusQuery> statusQueries = new HashMap<>();
 
     private long lastStatusQuery = NO_REQUEST;
 
-    SocketAnswers(SocketConnection connection, MassQuotes quotes) {
+    SocketAnswers(SessionSocket connection, MassQuotes quotes) {
         this.connection = connection;
         this.quotes = quotes;
     }

@@ -13,7 +13,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one WebSocket's private reports. {@code listed} gives null once it has closed the connection. */
-record SocketReports(SocketConnection connection, int shardCount, IntFunction<@Nullable Instrument> listed) {
+record SocketReports(SessionSocket connection, int shardCount, IntFunction<@Nullable Instrument> listed) {
     static final long NO_REQUEST = -1;
 
     void ack(Origin origin, long request, EventReader event, boolean repeat, @Nullable String flag) {

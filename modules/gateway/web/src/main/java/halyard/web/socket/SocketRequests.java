@@ -17,14 +17,15 @@ import halyard.web.json.Field;
 import halyard.web.json.Fields;
 import halyard.web.json.Requests;
 import halyard.web.json.Risk;
+import halyard.web.net.Closing;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the messages of a WebSocket that has logged on into calls on its session. */
 final class SocketRequests {
-    private final SocketServer server;
-    private final SocketConnection connection;
+    private final WebPort port;
+    private final SessionSocket connection;
     private final GatewayCore core;
 
     private final Session session;
@@ -32,15 +33,10 @@ final class SocketRequests {
     private boolean askedForStatus;
     private boolean isPolling;
 
-    SocketRequests(
-            SocketServer server,
-            SocketConnection connection,
-            GatewayCore core,
-            Session session,
-            SocketAnswers answers) {
-        this.server = server;
+    SocketRequests(WebPort port, SessionSocket connection, Session session, SocketAnswers answers) {
+        this.port = port;
         this.connection = connection;
-        this.core = core;
+        core = port.core();
 
         this.session = session;
         this.answers = answers;
@@ -101,11 +97,11 @@ final class SocketRequests {
             }
             case "instruments" -> {
                 fields.requireAllRead();
-                server.market.instruments(core, answers.replyTo(request), json -> answers.sendEncoded(request, json));
+                port.market().instruments(core, answers.replyTo(request), json -> answers.sendEncoded(request, json));
             }
-            case "trading_status" -> server.market.tradingStatus(fields, false, answers.replyTo(request));
-            case "depth" -> server.market.depth(fields, false, answers.replyTo(request));
-            case "trades" -> server.market.trades(fields, answers.replyTo(request));
+            case "trading_status" -> port.market().tradingStatus(fields, false, answers.replyTo(request));
+            case "depth" -> port.market().depth(fields, false, answers.replyTo(request));
+            case "trades" -> port.market().trades(fields, answers.replyTo(request));
             case "subscribe" -> subscribe(request, fields);
             case "unsubscribe" -> {
                 fields.requireAllRead();
@@ -127,7 +123,7 @@ final class SocketRequests {
                 }
             }
             case "barrier" -> {
-                int shard = (int) fields.number(Field.SHARD, 0, server.shardCount - 1);
+                int shard = (int) fields.number(Field.SHARD, 0, port.shardCount() - 1);
                 fields.requireAllRead();
                 session.barrier(request, shard, deadline);
             }

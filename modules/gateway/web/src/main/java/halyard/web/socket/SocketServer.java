@@ -1,13 +1,6 @@
 package halyard.web.socket;
 
-import halyard.adapter.Host;
-import halyard.adapter.TextCore;
-import halyard.gateway.pool.PoolThread;
-import halyard.web.WebServer;
-import halyard.web.WebThreads;
-import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
-import halyard.web.viewers.Viewers;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -18,30 +11,18 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 
-/** Turns HTTP connections into WebSockets, and holds what those share. */
+/** Turns HTTP connections into WebSockets. */
 public final class SocketServer {
-    static final int MAX_MESSAGE_BYTES = 64 << 10;
+
     private static final WebSocketDecoderConfig DECODING = WebSocketDecoderConfig.newBuilder()
-            .maxFramePayloadLength(MAX_MESSAGE_BYTES)
+            .maxFramePayloadLength(FrameDecoder.MAX_MESSAGE_BYTES)
             .closeOnProtocolViolation(false) // The client is told why first.
             .build();
 
-    final Host host;
-    final PoolThread<WebServer> thread;
-    final TextCore text;
-    final MarketData market;
-    final WebThreads threads;
-    final Viewers viewers;
-    final int shardCount;
+    private final WebPort port;
 
-    public SocketServer(Host host, WebThreads threads, TextCore text, Viewers viewers, MarketData market) {
-        this.host = host;
-        this.threads = threads;
-        this.viewers = viewers;
-        thread = threads.own();
-        this.text = text;
-        this.market = market;
-        shardCount = host.venue().current().shardCount();
+    public SocketServer(WebPort port) {
+        this.port = port;
     }
 
     /** Returns false, having changed nothing, if the request is not a WebSocket's handshake. */
@@ -69,13 +50,13 @@ public final class SocketServer {
         } catch (WebSocketHandshakeException e) {
             return false;
         }
-        peer.speak(isViewer ? new ViewerSocket(this, peer, decoder) : new SocketConnection(this, peer, decoder));
+        peer.speak(isViewer ? new ViewerSocket(port, peer, decoder) : new SocketConnection(port, peer, decoder));
         return true;
     }
 
     /** Goes on with a WebSocket that another thread has opened. */
     public void resume(Peer peer) {
-        peer.speak(new SocketConnection(this, peer, peer.channel().pipeline().get(FrameDecoder.class)));
+        peer.speak(new SocketConnection(port, peer, peer.channel().pipeline().get(FrameDecoder.class)));
         peer.channel().pipeline().addLast(peer);
     }
 }

@@ -33,6 +33,7 @@ import halyard.web.json.JsonOut;
 import halyard.web.json.Notices;
 import halyard.web.json.Reports;
 import halyard.web.json.Statuses;
+import halyard.web.net.Closing;
 import halyard.web.orders.MassQuotes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class SocketSession implements Client {
     private static final long NO_REQUEST = SocketReports.NO_REQUEST;
 
-    private final SocketServer server;
-    private final SocketConnection connection;
+    private final WebPort port;
+    private final SessionSocket connection;
     private final GatewayCore core;
     private final List<Cursor> logonCursors;
     private final Session session;
@@ -55,20 +56,20 @@ final class SocketSession implements Client {
     private final boolean defersStart;
     private final boolean startsLate;
 
-    SocketSession(SocketServer server, SocketConnection connection, GatewayCore core, Login login, Logon logon) {
-        this.server = server;
+    SocketSession(WebPort port, SessionSocket connection, Login login, Logon logon) {
+        this.port = port;
         this.connection = connection;
-        this.core = core;
+        core = port.core();
         this.login = login;
         wantsEarlier = logon.wantsEarlier();
-        reports = new SocketReports(connection, server.shardCount, this::listed);
+        reports = new SocketReports(connection, port.shardCount(), this::listed);
         quotes = new MassQuotes(core);
         answers = new SocketAnswers(connection, quotes);
         defersStart = logon.defersStart();
         startsLate = logon.startsLate();
         logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
-        requests = new SocketRequests(server, connection, core, session, answers);
+        requests = new SocketRequests(port, connection, session, answers);
         session.nameProgram(logon.programName());
         session.tenure.begin(logon.claim());
         String problem = logon.generation() == Generation.NONE ? null : session.tenure.take(logon.generation());
@@ -101,7 +102,11 @@ final class SocketSession implements Client {
     }
 
     JsonOut welcome() {
-        return Reports.welcome("logon_accepted", server.host.venue().current(), server.host.site(), login)
+        return Reports.welcome(
+                        "logon_accepted",
+                        port.host().venue().current(),
+                        port.host().site(),
+                        login)
                 .integer("session", SessionKey.number(session.key))
                 .wide("clock_ns", connection.peer.clockNs())
                 .text("first_logon", session.start.firstLogon())
@@ -125,7 +130,7 @@ final class SocketSession implements Client {
 
     @Override
     public Meters meters() {
-        return server.text.meters;
+        return port.text().meters;
     }
 
     @Override
@@ -139,7 +144,7 @@ final class SocketSession implements Client {
 
         if (!connection.isHeld()) {
             connection.send(FeedMessages.heartbeat(
-                    session, core, server.shardCount, connection.peer.silenceNs(), connection.peer.clockNs()));
+                    session, core, port.shardCount(), connection.peer.silenceNs(), connection.peer.clockNs()));
         }
     }
 
@@ -362,7 +367,7 @@ final class SocketSession implements Client {
     /** A seeded shard tells of a listing first. So a status without one is of an instrument that nobody can trade. */
     private @Nullable Instrument withStatus(int id) {
         boolean isSeeded =
-                core.definitionsOf(Sharding.shardOf(id, server.shardCount)).isSeeded();
+                core.definitionsOf(Sharding.shardOf(id, port.shardCount())).isSeeded();
         return isSeeded ? core.instruments().byId(id) : listed(id);
     }
 
@@ -376,6 +381,6 @@ final class SocketSession implements Client {
     }
 
     private int shardOf(Instrument instrument) {
-        return Sharding.shardOf(instrument.id(), server.shardCount);
+        return Sharding.shardOf(instrument.id(), port.shardCount());
     }
 }

@@ -10,6 +10,7 @@ import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
 import halyard.web.json.Reports;
+import halyard.web.net.Closing;
 import halyard.web.net.Peer;
 import halyard.web.viewers.Viewer;
 import halyard.web.viewers.Viewers;
@@ -20,15 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class ViewerSocket extends JsonSocket implements Viewer.Output, Reply {
     private static final long PING_AFTER_NS = 4_000_000_000L;
 
-    private final SocketServer server;
+    private final WebPort port;
     /** Null until it has been let in. */
     private @Nullable BooleanSupplier isAllowed;
 
     private @Nullable Viewer viewer;
 
-    ViewerSocket(SocketServer server, Peer peer, FrameDecoder decoder) {
+    ViewerSocket(WebPort port, Peer peer, FrameDecoder decoder) {
         super(peer, decoder, "watch", PING_AFTER_NS);
-        this.server = server;
+        this.port = port;
     }
 
     @Override
@@ -96,7 +97,7 @@ final class ViewerSocket extends JsonSocket implements Viewer.Output, Reply {
         String key = fields.optional(Field.KEY);
         isAllowed = isAllowed == null ? letIn(key) : isAllowed;
         if (isAllowed != null) {
-            Viewer next = server.viewers.add(fields, this, isAllowed);
+            Viewer next = port.viewers().add(fields, this, isAllowed);
             onClosed();
             viewer = next;
             send(JsonOut.of("watching").finish());
@@ -105,17 +106,17 @@ final class ViewerSocket extends JsonSocket implements Viewer.Output, Reply {
 
     /** Null if it has closed the connection. An operator's key is for the console. */
     private @Nullable BooleanSupplier letIn(@Nullable String key) {
-        Logins logins = server.host.logins();
+        Logins logins = port.host().logins();
         Login login = key == null ? null : logins.find(key);
         BooleanSupplier check = key == null
-                ? server.viewers::arePublic
-                : () -> login == null ? server.host.venue().current().isOperatorKey(key) : logins.renew(login) != null;
+                ? port.viewers()::arePublic
+                : () -> login == null ? port.host().venue().current().isOperatorKey(key) : logins.renew(login) != null;
         if (!check.getAsBoolean()) {
-            boolean isInDoubt = key != null && !server.text.core.isSurelyBad(key);
+            boolean isInDoubt = key != null && !port.core().isSurelyBad(key);
             close(
                     isInDoubt ? Closing.UNAVAILABLE : Closing.BAD_KEY,
                     key == null ? Viewers.NEEDS_KEY : isInDoubt ? Logins.OUT_OF_TOUCH : Logins.NO_SUCH_KEY);
-        } else if (!server.viewers.admit(peer, login)) {
+        } else if (!port.viewers().admit(peer, login)) {
             close(Closing.UNAVAILABLE, "this node has all the connections that it takes");
         }
         return peer.isOpen() ? check : null;

@@ -1,7 +1,7 @@
 package halyard.web.viewers;
 
 import halyard.gateway.feed.FeedHub;
-import halyard.web.socket.Closing;
+import halyard.web.net.Closing;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -11,7 +11,7 @@ import halyard.gateway.trades.ShardTrades;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
-import halyard.web.socket.Closing;
+import halyard.web.net.Closing;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

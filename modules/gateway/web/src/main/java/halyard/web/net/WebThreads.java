@@ -1,4 +1,4 @@
-package halyard.web;
+package halyard.web.net;
 
 import halyard.gateway.directory.Login;
 import halyard.gateway.pool.PoolThread;
@@ -11,27 +11,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param feeds the pool that takes no orders, or null on one of its own threads
  */
-public record WebThreads(
-        PoolThread<WebServer> own, @Nullable WorkerPool<WebServer> feeds) {
+public record WebThreads(PoolThread<Receiver> own, @Nullable WorkerPool<Receiver> feeds) {
     public boolean isFeedThread() {
         return feeds == null;
     }
 
-    public PoolThread<WebServer> forOrders(Login login) {
+    public PoolThread<Receiver> forOrders(Login login) {
         return isFeedThread() ? own : own.workerOfFirm(login);
     }
 
-    public PoolThread<WebServer> forClearingTrades() {
+    public PoolThread<Receiver> forClearingTrades() {
         return feeds == null ? own : Objects.requireNonNullElse(feeds.firstWorker(), own);
     }
 
     /** Such a stream can fill its thread, so it keeps off that of the trades if there is another. */
-    public PoolThread<WebServer> forClearingOrders() {
-        PoolThread<WebServer> next = forMarketData();
+    public PoolThread<Receiver> forClearingOrders() {
+        PoolThread<Receiver> next = forMarketData();
         return next.equals(forClearingTrades()) ? forMarketData() : next;
     }
 
-    public PoolThread<WebServer> forMarketData() {
+    public PoolThread<Receiver> forMarketData() {
         return feeds == null ? own : Objects.requireNonNullElse(feeds.nextWorker(), own);
     }
 }

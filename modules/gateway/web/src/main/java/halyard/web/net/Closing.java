@@ -1,4 +1,4 @@
-package halyard.web.socket;
+package halyard.web.net;
 
 import halyard.gateway.base.EndCause;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -23,7 +23,7 @@ public enum Closing {
         };
     }
 
-    WebSocketCloseStatus status() {
+    public WebSocketCloseStatus status() {
         return switch (this) {
             case TOO_SLOW, SILENT, UNAVAILABLE -> WebSocketCloseStatus.TRY_AGAIN_LATER;
             default -> WebSocketCloseStatus.POLICY_VIOLATION;
