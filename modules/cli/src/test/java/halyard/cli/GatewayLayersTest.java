@@ -54,10 +54,6 @@ class GatewayLayersTest {
             "web.http",
             "web");
 
-    /** They have yet to be rebuilt. */
-    private static final Pattern EXEMPT = Pattern.compile(
-            "gateway\\.(base|uplink|directory|queries|reports|orders|trades|feed|session|pool|binary)\\..*|(adapter|fix|web)\\..*");
-
     private static final String FILE = "halyard\\.((?:gateway|adapter|fix|web)\\.[\\w.]+)\\S*";
     private static final Pattern USE = Pattern.compile("^\\s+" + FILE + "\\s+-> " + FILE, Pattern.MULTILINE);
     private static final Map<String, Set<String>> USES = new TreeMap<>();
@@ -74,8 +70,7 @@ class GatewayLayersTest {
         assertThat(ToolProvider.findFirst("jdeps").orElseThrow().run(out, out, arguments))
                 .isZero();
         for (Matcher use = USE.matcher(text.toString()); use.find(); ) {
-            if (!use.group(1).equals(use.group(2))
-                    && !EXEMPT.matcher(use.group(1)).matches()) {
+            if (!use.group(1).equals(use.group(2))) {
                 USES.computeIfAbsent(use.group(1), file -> new TreeSet<>()).add(use.group(2));
             }
         }

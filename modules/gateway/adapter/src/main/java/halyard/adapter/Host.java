@@ -10,7 +10,6 @@ import halyard.gateway.feed.FeedSettings;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.uplink.Uplink;
 import halyard.orders.Site;
-import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
@@ -19,7 +18,6 @@ import halyard.venue.Service;
 import halyard.venue.VenueWatch;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -159,15 +157,6 @@ public record Host(
         threads.start(listener, this::newThread);
         return threads.serve(
                 newThread(listener), metersOf(interfaceName), hasFeeds ? metersOf("feed") : null, servers, listen);
-    }
-
-    public void start(Map<Service, Address> services) {
-        for (Adapter adapter : ServiceLoader.load(Adapter.class)) {
-            Address address = services.get(adapter.service());
-            if (address != null) {
-                adapter.start(this, address);
-            }
-        }
     }
 
     /** Not yet started. It has the node's credentials. */

@@ -1,10 +1,10 @@
 package halyard.fix;
 
-import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.orders.Lookup;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.Submission;

@@ -1,9 +1,9 @@
 package halyard.fix;
 
-import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Tenure;
 import halyard.orders.Action;

@@ -4,7 +4,6 @@ import static halyard.fuzz.FuzzedVenue.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import halyard.adapter.QuietClient;
 import halyard.client.ClientCore;
 import halyard.client.Cursors;
 import halyard.clientprotocol.sbe.AckDecoder;
@@ -30,6 +29,7 @@ import halyard.gateway.base.EndCause;
 import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.directory.Login;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Address;

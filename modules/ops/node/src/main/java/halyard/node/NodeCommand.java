@@ -1,5 +1,6 @@
 package halyard.node;
 
+import halyard.adapter.Adapter;
 import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
 import halyard.engine.EngineProcess;
@@ -186,7 +187,7 @@ public class NodeCommand implements Runnable {
                 .securityOf(name)
                 .certificateExpiry()
                 .ifPresent(expiry -> new ExpiryWarning(name, expiry).start(this::log));
-        host.start(services);
+        Adapter.startAll(host, services);
     }
 
     private void log(String line) {

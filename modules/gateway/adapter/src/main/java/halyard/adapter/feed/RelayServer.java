@@ -1,12 +1,12 @@
 package halyard.adapter.feed;
 
-import halyard.adapter.QuietClient;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.orders.ByteWriter;
 import halyard.orders.FeatureLevel;

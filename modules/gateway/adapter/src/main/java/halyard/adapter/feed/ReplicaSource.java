@@ -1,6 +1,5 @@
 package halyard.adapter.feed;
 
-import halyard.adapter.QuietClient;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.feed.ShardFeed;
@@ -8,6 +7,7 @@ import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;

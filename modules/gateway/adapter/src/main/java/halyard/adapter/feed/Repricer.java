@@ -1,11 +1,11 @@
 package halyard.adapter.feed;
 
-import halyard.adapter.QuietClient;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.trades.Repricing;
 import halyard.gateway.trades.ShardTrades;

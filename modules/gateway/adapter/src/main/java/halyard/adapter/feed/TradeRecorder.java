@@ -1,6 +1,5 @@
 package halyard.adapter.feed;
 
-import halyard.adapter.QuietClient;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.Position;
 import halyard.gateway.directory.Login;
@@ -8,6 +7,7 @@ import halyard.gateway.feed.FeedHub;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.trades.ShardTrades;
 import halyard.gateway.trades.TradeFile;

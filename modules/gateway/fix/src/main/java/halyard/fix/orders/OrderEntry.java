@@ -1,7 +1,6 @@
 package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import halyard.adapter.QuietClient;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fix.reports.HeldReports;
@@ -23,6 +22,7 @@ import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.Meters;
 import halyard.gateway.orders.IdTexts;
 import halyard.gateway.orders.Name;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Tenure;
 import halyard.gateway.uplink.OwnFill;

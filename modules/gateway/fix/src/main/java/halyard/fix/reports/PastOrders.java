@@ -1,6 +1,5 @@
 package halyard.fix.reports;
 
-import halyard.adapter.QuietClient;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fix.reports.PastOrder.Lack;
@@ -9,6 +8,7 @@ import halyard.gateway.base.EndCause;
 import halyard.gateway.orders.Lookup;
 import halyard.gateway.orders.Name;
 import halyard.gateway.reports.Cursor;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;

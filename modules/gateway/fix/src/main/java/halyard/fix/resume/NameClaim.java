@@ -1,6 +1,5 @@
 package halyard.fix.resume;
 
-import halyard.adapter.QuietClient;
 import halyard.fix.session.FixThread;
 import halyard.fix.session.Logon;
 import halyard.gateway.base.EndCause;
@@ -8,6 +7,7 @@ import halyard.gateway.directory.Login;
 import halyard.gateway.session.FormerNotes;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.NumberOwner;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.orders.SessionKey;
 import java.util.ArrayDeque;

@@ -1,12 +1,12 @@
 package halyard.web.http;
 
-import halyard.adapter.QuietClient;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.queries.Freshness;
 import halyard.gateway.reports.Rewind;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.uplink.GroupReader;
 import halyard.orders.RejectCause;

@@ -1,6 +1,5 @@
 package halyard.web.http;
 
-import halyard.adapter.QuietClient;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
@@ -9,6 +8,7 @@ import halyard.gateway.directory.Login;
 import halyard.gateway.queries.Freshness;
 import halyard.gateway.reports.Rewind;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.RejectCause;

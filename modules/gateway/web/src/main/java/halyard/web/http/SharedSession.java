@@ -1,6 +1,5 @@
 package halyard.web.http;
 
-import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.FairBudget;
@@ -9,6 +8,7 @@ import halyard.gateway.directory.Login;
 import halyard.gateway.orders.IdTexts;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.Action;

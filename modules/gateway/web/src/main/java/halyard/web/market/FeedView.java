@@ -1,11 +1,11 @@
 package halyard.web.market;
 
-import halyard.adapter.QuietClient;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.FairPlaces;
 import halyard.gateway.directory.Login;
 import halyard.gateway.queries.Freshness;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;

@@ -1,10 +1,10 @@
 package halyard.web.market;
 
-import halyard.adapter.QuietClient;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.Login;
 import halyard.gateway.feed.StatusListener;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;

@@ -1,10 +1,9 @@
-package halyard.adapter;
+package halyard.gateway.session;
 
 import halyard.events.EventReader;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
-import halyard.gateway.session.Client;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
