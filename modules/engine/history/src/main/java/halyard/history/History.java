@@ -126,7 +126,7 @@ public final class History implements AutoCloseable {
         index.noted().addAction(action, result, Place.of(end(), startInBlock, 0));
     }
 
-    /** Tells the position of an action that was just noted. Repeats are quicker if every few have that. */
+    /** Tells the position of an action that was just noted. It lets {@link #readRecentAction} find it. */
     public void notePosition(int startInBlock, long position) {
         index.landmarks.note(startInBlock, position);
     }
@@ -151,7 +151,7 @@ public final class History implements AutoCloseable {
         if (offset == end()) {
             log.append(block, 0, length);
             index.add(index.noted());
-            index.landmarks.keepNoted(end() - length, EventBlock.position(block, 0));
+            index.landmarks.keepNoted(offset, length);
         }
         index.noted().count = 0;
         index.landmarks.forgetNoted();
@@ -253,6 +253,11 @@ public final class History implements AutoCloseable {
     /** Reads the group of the action with an ID that is {@link IdState#SEQUENCED}. Returns false if that is pending. */
     public boolean readAction(int account, int instrument, ClientId id, StoredAction out) {
         return index.readAction(account, instrument, id, out);
+    }
+
+    /** A short cut for {@link #lookUp} and {@link #readAction} together. False says nothing: the action may still be elsewhere. */
+    public boolean readRecentAction(int account, int instrument, ClientId id, StoredAction out) {
+        return index.readRecentAction(account, instrument, id, out);
     }
 
     /** Tells what became of an ID whose order, if it made one, is not open. Returns false if that is pending. */

@@ -187,9 +187,8 @@ final class IdIndex {
         if (prefetchedCount == 0) {
             return;
         }
-        indexer.warm(prefetchedHashes, prefetchedAccounts, prefetchedCount);
-        recent.warm(prefetchedHashes, prefetchedCount);
-        recent.warmEvents(prefetchedHashes, prefetchedCount, landmarks);
+        int missing = recent.warm(prefetchedHashes, prefetchedAccounts, prefetchedCount, landmarks);
+        indexer.warm(prefetchedHashes, prefetchedAccounts, missing);
         prefetchedCount = 0;
     }
 
@@ -215,6 +214,12 @@ final class IdIndex {
         return probe == null ? null : probe.findings;
     }
 
+    boolean readRecentAction(int account, int instrument, ClientId id, StoredAction out) {
+        finishPrefetches();
+        key.set(account, instrument, id, hasher.hash(account, instrument, id));
+        return recent.readAnswer(key, landmarks, out);
+    }
+
     boolean readAction(int account, int instrument, ClientId id, StoredAction out) {
         Findings findings = find(account, instrument, id);
         if (findings == null) {
@@ -225,7 +230,7 @@ final class IdIndex {
         }
         if (Place.blockOffset(findings.actionPlace()) >= tail.start()) {
             long place = findings.actionPlace();
-            boolean whole = tailReader.readGroup(place, landmarks.before(place), tail.end(), out);
+            boolean whole = tailReader.readGroup(place, tail.end(), out);
             awaitsEndOfGroup |= !whole;
             return whole;
         }

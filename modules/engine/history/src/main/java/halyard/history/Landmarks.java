@@ -1,26 +1,30 @@
 package halyard.history;
 
-import halyard.events.EventBlock;
 import org.agrona.BitUtil;
 
 /**
- * The positions of some of the tail's actions. A block stores only its first position, so without a landmark a repeat
- * must count through all the events before its own. Any may be missing.
+ * The positions of the tail's actions. A block stores only its first position, so without a landmark a repeat must count through all the
+ * events before its own. Any may be missing.
  */
 final class Landmarks {
-    static final long NONE = 0;
+    static final long NONE = -1;
 
-    /** How far before an event its landmark usually lies, at most. */
-    static final int USUAL_DISTANCE = 320;
+    /** Whatever an ID's place can name is at least this long, so no two start in one grain. */
+    private static final int GRAIN_BITS = 3;
 
-    /** There is room for one landmark in each stretch of the log of 2 to this power bytes. */
-    private static final int STRETCH_BITS = 8;
+    /** A stretch has a grain for each bit of an int. */
+    private static final int STRETCH_BITS = GRAIN_BITS + 5;
 
-    // A landmark is a Place: its event's offset in the log, and how many groups end before it in its block.
+    /** The low half marks the grains in which actions with consecutive positions start. The high half is the low bits of the first position. */
     private final long[] byStretch;
+
     private final int[] notedStarts = new int[EntryScanner.MAX_ENTRIES];
-    private final long[] notedPositions = new long[EntryScanner.MAX_ENTRIES];
+    private final int[] notedPositions = new int[EntryScanner.MAX_ENTRIES];
     private int noted;
+
+    // The part of the log that the stretches describe.
+    private long start;
+    private long end = -1;
 
     Landmarks(HistorySettings settings) {
         byStretch = new long[BitUtil.findNextPositivePowerOfTwo((int) (settings.keptTailBytes() >>> STRETCH_BITS))];
@@ -29,14 +33,23 @@ final class Landmarks {
     /** Of an action in the block that is being made. */
     void note(int startInBlock, long position) {
         notedStarts[noted] = startInBlock;
-        notedPositions[noted++] = position;
+        notedPositions[noted++] = (int) position;
     }
 
     /** That block has been appended. */
-    void keepNoted(long blockOffset, long firstPosition) {
+    void keepNoted(long blockOffset, int length) {
+        long firstNew = blockOffset == end ? stretchOf(end - 1) + 1 : stretchOf(blockOffset);
+        long last = stretchOf(blockOffset + length - 1);
+        for (long stretch = firstNew; stretch <= last; stretch++) {
+            byStretch[indexOf(stretch)] = 0;
+        }
+        start = Math.max(blockOffset == end ? start : blockOffset, (last + 1 - byStretch.length) << STRETCH_BITS);
+        end = blockOffset + length;
         for (int i = 0; i < noted; i++) {
             long offset = blockOffset + notedStarts[i];
-            byStretch[indexOf(offset)] = Place.of(offset, (int) (notedPositions[i] - firstPosition), 0);
+            if (offset >= start) {
+                mark(offset, notedPositions[i]);
+            }
         }
     }
 
@@ -44,32 +57,45 @@ final class Landmarks {
         noted = 0;
     }
 
-    /** A landmark shortly before a place and in its block, or {@link #NONE}. */
-    long before(long place) {
-        long block = Place.blockOffset(place);
-        long event = block + Place.startInBlock(place);
-        long landmark = byStretch[indexOf(event)];
-        if (offsetOf(landmark) > event || offsetOf(landmark) <= block) {
-            landmark = byStretch[indexOf(event - (1 << STRETCH_BITS))];
+    /** The position of the action at a place, or {@link #NONE}. */
+    long positionOf(long place, long firstOfBlock) {
+        long offset = offsetOf(place);
+        long word = warm(place);
+        int grain = grainOf(offset);
+        if (offset < start || offset >= end || ((int) word & grain) == 0) {
+            return NONE;
         }
-        return offsetOf(landmark) > event || offsetOf(landmark) <= block ? NONE : landmark;
+        int lowBits = (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & (grain - 1));
+        return firstOfBlock + (lowBits - (int) firstOfBlock);
     }
 
-    /** Loads what {@link #before} will read. The result means nothing, but must be kept. */
+    /** Loads what {@link #positionOf} will read. */
     long warm(long place) {
-        return byStretch[indexOf(Place.blockOffset(place) + Place.startInBlock(place))];
+        return byStretch[indexOf(stretchOf(offsetOf(place)))];
     }
 
-    static long offsetOf(long landmark) {
-        return Place.blockOffset(landmark);
+    private void mark(long offset, int position) {
+        int index = indexOf(stretchOf(offset));
+        long word = byStretch[index];
+        int first = position - Integer.bitCount((int) word);
+        if (word == 0 || first == (int) (word >>> Integer.SIZE)) {
+            byStretch[index] = word | (long) first << Integer.SIZE | Integer.toUnsignedLong(grainOf(offset));
+        }
     }
 
-    /** To be added to {@link EventBlock#position}. */
-    static int groupsBefore(long landmark) {
-        return Place.startInBlock(landmark);
+    private static long offsetOf(long place) {
+        return Place.blockOffset(place) + Place.startInBlock(place);
     }
 
-    private int indexOf(long offset) {
-        return (int) (offset >>> STRETCH_BITS) & (byStretch.length - 1);
+    private static long stretchOf(long offset) {
+        return offset >>> STRETCH_BITS;
+    }
+
+    private static int grainOf(long offset) {
+        return 1 << (int) (offset >>> GRAIN_BITS);
+    }
+
+    private int indexOf(long stretch) {
+        return (int) stretch & (byStretch.length - 1);
     }
 }

@@ -31,29 +31,26 @@ final class PlaceReader {
 
     /** Copies the action at a place with its fills and cuts, but no other step of its group. Returns false if that runs on past {@code limit}. */
     boolean readGroup(long place, long limit, StoredAction out) {
-        return readGroup(place, Landmarks.NONE, limit, out);
-    }
-
-    /** The same, counting its position from a landmark if there is one. */
-    boolean readGroup(long place, long landmark, long limit, StoredAction out) {
-        long offset = Place.blockOffset(place);
-        int block = source.load(offset);
+        int block = source.load(Place.blockOffset(place));
         int start = block + Place.startInBlock(place);
         events.wrapBlock(source.buffer(), block);
-        if (landmark != Landmarks.NONE) {
-            int from = (int) (Landmarks.offsetOf(landmark) - offset);
-            int length = EventBlock.length(source.buffer(), block) - from;
-            events.wrapEvents(
-                    source.buffer(), block + from, length, events.position + Landmarks.groupsBefore(landmark));
-        }
         while (events.offset() <= start && (events.skim() || events.next())) {
             out.position = events.position;
         }
-        out.epoch = events.epoch;
-        out.timeMicros = events.timeMicros;
-        out.length = 0;
-        out.nextOffset = offset;
-        return copyToEndOfAnswer(block, start, out) || readRestOfGroup(limit, out);
+        return copyFromStart(place, block, out) || readRestOfGroup(limit, out);
+    }
+
+    /** Confirms and copies in one pass. Returns false unless the place has a landmark and the key's action, whose answer ends in that block. */
+    boolean readAnswerIfOf(IdKey key, long place, Landmarks landmarks, StoredAction out) {
+        int block = source.load(Place.blockOffset(place));
+        DirectBuffer buffer = source.buffer();
+        int start = Place.startInBlock(place);
+        out.position = landmarks.positionOf(place, EventBlock.position(buffer, block));
+        events.wrapEvents(buffer, block + start, EventBlock.length(buffer, block) - start, out.position);
+        return out.position != Landmarks.NONE
+                && (events.skimForId() || events.next())
+                && key.is(events.action.account, events.action.instrument, events.action.clientId)
+                && copyFromStart(place, block, out);
     }
 
     /** Goes on with a group whose reading met its limit or threw. */
@@ -66,6 +63,15 @@ final class PlaceReader {
             }
         }
         return false;
+    }
+
+    /** The place's own event must have been read. */
+    private boolean copyFromStart(long place, int block, StoredAction out) {
+        out.epoch = EventBlock.epoch(source.buffer(), block);
+        out.timeMicros = EventBlock.timeMicros(source.buffer(), block);
+        out.length = 0;
+        out.nextOffset = Place.blockOffset(place);
+        return copyToEndOfAnswer(block, block + Place.startInBlock(place), out);
     }
 
     private boolean copyToEndOfAnswer(int block, int start, StoredAction out) {

@@ -2,16 +2,20 @@ package halyard.history;
 
 import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
 
+import halyard.events.EventBlock;
 import halyard.orders.Action;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The index of the tail: a row of tables, of which the last is being filled. */
 final class RecentIds {
     /** The first table is this much smaller than the others, so that opening is quick. */
     private static final int SMALL_TABLE_DIVISOR = 16;
+
+    private static final long NO_PLACE = -1;
 
     private final Storage storage;
     private final HistorySettings settings;
@@ -22,6 +26,8 @@ final class RecentIds {
     private final Spare<RecentTable> spare;
 
     private final long[] warmedPlaces = new long[IdIndex.MAX_PREFETCHED];
+    private final int[] warmedBlocks = new int[IdIndex.MAX_PREFETCHED];
+    private final DirectBuffer[] warmedBuffers = new DirectBuffer[IdIndex.MAX_PREFETCHED];
     private final IdKey reservedKey = new IdKey();
     private final Findings reservation = new Findings();
     private @Nullable RecentTable toClear;
@@ -96,36 +102,39 @@ final class RecentIds {
         }
     }
 
-    void warm(long[] hashes, int count) {
-        for (int i = 0; i < tables.size(); i++) {
-            loaded += tables.get(i).warm(hashes, count);
-        }
-    }
-
-    /** After {@link #warm}, loads what a repeat would read. */
-    void warmEvents(long[] hashes, int count, Landmarks landmarks) {
-        int found = 0;
-        for (int i = 0; i < count; i++) {
-            for (int newer = tables.size(), slot = -1; newer > 0 && slot < 0; newer--) {
-                RecentTable table = tables.get(newer - 1);
-                slot = table.first(hashes[i]);
-                if (slot >= 0 && Place.blockOffset(table.place(slot)) >= tail.start()) {
-                    warmedPlaces[found++] = table.place(slot);
+    /** Loads what repeats of these IDs would read. Moves those that no table has to the front, and returns their number. */
+    int warm(long[] hashes, int[] accounts, int count, Landmarks landmarks) {
+        int missing = count;
+        // Most are in the newest table, and need no line of the others.
+        for (int newer = tables.size(); newer > 0 && missing > 0; newer--) {
+            RecentTable table = tables.get(newer - 1);
+            loaded += table.warm(hashes, missing);
+            int found = count - missing;
+            int kept = 0;
+            for (int i = 0; i < missing; i++) {
+                long place = firstAction(table, hashes[i]);
+                if (place != NO_PLACE) {
+                    warmedPlaces[found++] = place;
+                } else {
+                    hashes[kept] = hashes[i];
+                    accounts[kept++] = accounts[i];
                 }
             }
+            missing = kept;
         }
-        long sum = 0;
-        for (int i = 0; i < found; i++) {
-            long place = warmedPlaces[i];
-            int block = tail.load(Place.blockOffset(place));
-            int event = block + Place.startInBlock(place);
-            sum += landmarks.warm(place);
-            for (int at = event; at > Math.max(block, event - Landmarks.USUAL_DISTANCE); at -= CACHE_LINE_LENGTH) {
-                sum += tail.buffer().getByte(at);
+        loaded += warmEvents(count - missing, landmarks);
+        return missing;
+    }
+
+    /** Copies the answer to the key's action, if that lies whole in one block of the tail. False says nothing. */
+    boolean readAnswer(IdKey key, Landmarks landmarks, StoredAction out) {
+        for (int i = tables.size() - 1; i >= 0; i--) {
+            long place = firstAction(tables.get(i), key.hash);
+            if (place != NO_PLACE) {
+                return reader.readAnswerIfOf(key, place, landmarks, out);
             }
-            sum += tail.buffer().getByte(block);
         }
-        loaded += sum;
+        return false;
     }
 
     /** Whether this hash may be in the part of the tail that the runs don't cover. */
@@ -187,6 +196,38 @@ final class RecentIds {
                 used.push(table);
             }
         }
+    }
+
+    /** The place of an action in the tail that may have this hash. */
+    private long firstAction(RecentTable table, long hash) {
+        for (int slot = table.first(hash); slot >= 0; slot = table.next(slot, hash)) {
+            long place = table.place(slot);
+            if (Place.kind(place) == Place.ACTION && Place.blockOffset(place) >= tail.start()) {
+                return place;
+            }
+        }
+        return NO_PLACE;
+    }
+
+    private long warmEvents(int count, Landmarks landmarks) {
+        for (int i = 0; i < count; i++) {
+            warmedBlocks[i] = tail.load(Place.blockOffset(warmedPlaces[i]));
+            warmedBuffers[i] = tail.buffer();
+        }
+        // The fewer instructions a loop has, the more of its cache misses overlap.
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            DirectBuffer buffer = warmedBuffers[i];
+            int event = warmedBlocks[i] + Place.startInBlock(warmedPlaces[i]);
+            sum += buffer.getByte(warmedBlocks[i])
+                    + buffer.getByte(warmedBlocks[i] + EventBlock.HEADER_LENGTH - 1)
+                    + buffer.getByte(event)
+                    + buffer.getByte(Math.min(event + CACHE_LINE_LENGTH, buffer.capacity() - 1));
+        }
+        for (int i = 0; i < count; i++) {
+            sum += landmarks.warm(warmedPlaces[i]);
+        }
+        return sum;
     }
 
     private int unindexedTables() {

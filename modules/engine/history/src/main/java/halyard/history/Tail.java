@@ -37,6 +37,8 @@ final class Tail implements BlockSource {
     private DirectBuffer loaded = new UnsafeBuffer();
     private long start;
     private long end;
+    /** A block starts there, so a reader who keeps up needs no checksum to prove its offset. */
+    private long endOfLastCopy = -1;
 
     Tail(Storage storage, long end) {
         this.storage = storage;
@@ -101,7 +103,7 @@ final class Tail implements BlockSource {
 
     /** Copies as many whole blocks as fit, and returns their length. It is -1 if no block in memory starts there. */
     int copy(long offset, MutableDirectBuffer into, int at, int maxLength) {
-        if (offset < start || offset > end || (offset < end && !startsBlock(offset))) {
+        if (offset < start || offset > end || (offset < end && offset != endOfLastCopy && !startsBlock(offset))) {
             return -1;
         }
         int copied = 0;
@@ -115,6 +117,7 @@ final class Tail implements BlockSource {
                 break;
             }
         }
+        endOfLastCopy = offset + copied;
         return copied;
     }
 

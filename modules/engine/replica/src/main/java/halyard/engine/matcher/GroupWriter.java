@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the group of events of one journal entry, as the books tell of it, and numbers each session's reports. */
 final class GroupWriter implements StepListener {
-    private static final int ACTIONS_A_POSITION_NOTE = 2;
-
     private final EventWriter events;
     private final BatchMatcher.Sink sink;
     private final ByteReader entries;
@@ -96,7 +94,7 @@ final class GroupWriter implements StepListener {
                         ? events.venueCancel(cause, action, result, report)
                         : events.step(kind, action, result, report);
         sink.note(action, result, start);
-        if (isEntry && position % ACTIONS_A_POSITION_NOTE == 0) {
+        if (isEntry) {
             sink.notePosition(start, position);
         }
         if (!held.isEmpty()) {

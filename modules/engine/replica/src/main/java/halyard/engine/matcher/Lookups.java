@@ -74,6 +74,10 @@ final class Lookups {
         return ended;
     }
 
+    boolean isIdle() {
+        return seen == ended;
+    }
+
     /** It may not be looked at until {@link #work}. */
     void take(DirectBuffer message) {
         Lookup question = spare.isEmpty() ? new Lookup() : spare.removeLast();
@@ -182,8 +186,16 @@ final class Lookups {
             }
             return reject(question, RejectCause.OVERLOAD);
         }
-        if (question.ticket == Question.NO_TICKET && repliesByLink.apply(question.link) == null) {
+        Replies replies = repliesByLink.apply(question.link);
+        if (question.ticket == Question.NO_TICKET && replies == null) {
             return end(question);
+        }
+        // Nearly all of a storm's repeats end here.
+        if (replies != null
+                && !replies.isBackedUp()
+                && history.readRecentAction(action.account, action.instrument, action.clientId, stored)) {
+            releaseTicket(question);
+            return sendStored(question, replies);
         }
         IdState own = history.lookUp(action.account, action.instrument, action.clientId);
         question.own = own;
@@ -244,7 +256,11 @@ final class Lookups {
         if (!wanted || (backedUp && stored.length > SHORT_REPEAT_BYTES)) {
             return reject(question, RejectCause.OVERLOAD);
         }
-        replies.repeat(question.number, stored, names.generationOf(action.session));
+        return sendStored(question, replies);
+    }
+
+    private boolean sendStored(Lookup question, Replies replies) {
+        replies.repeat(question.number, stored, names.generationOf(question.action.session));
         return end(question);
     }
 
