@@ -121,9 +121,15 @@ public final class EventBlock {
 
     private int compute(DirectBuffer buffer, int block) {
         int count = length(buffer, block) - LENGTH;
-        buffer.getBytes(block + LENGTH, scratch, 0, count);
+        byte[] array = buffer.byteArray();
         crc.reset();
-        crc.update(scratch, 0, count);
+        if (array != null) {
+            buffer.boundsCheck(block + LENGTH, count);
+            crc.update(array, buffer.wrapAdjustment() + block + LENGTH, count);
+        } else {
+            buffer.getBytes(block + LENGTH, scratch, 0, count);
+            crc.update(scratch, 0, count);
+        }
         return (int) crc.getValue();
     }
 }

@@ -1,9 +1,13 @@
 package halyard.orders;
 
+import static halyard.orders.ByteReader.lengthOfNumber;
+import static halyard.orders.ByteReader.numberAt;
+import static halyard.orders.ByteReader.toInt;
 import static halyard.orders.ByteWriter.putVarLong;
 import static halyard.orders.ByteWriter.putWord;
 
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /** One order action. Mutable and reused; fields that its kind doesn't use mean nothing. */
@@ -261,15 +265,23 @@ public final class Action {
 
     /** Reads what {@link #write} wrote. It leaves the check of {@link #problem} to the caller. */
     public void read(ByteReader in) {
-        hasTerms = hasTerms(in.peekByte());
-        boolean hasPrefix = (in.peekByte() & PREFIX) == PREFIX;
-        attemptTag = readAttemptTag(in);
-        int flags = in.readByte();
+        byte[] base = in.base();
+        long start = in.open();
+        long word = UnsafeApi.getLong(base, start);
+        boolean hasPrefix = (word & PREFIX) == PREFIX;
+        hasTerms = hasTerms((int) word);
+        attemptTag = hasPrefix ? attemptTagIn((int) word) : NO_ATTEMPT;
+        int flags = (int) (hasPrefix ? word >>> Integer.SIZE : word) & 0xFF;
+        long at = start + (hasPrefix ? SENDER_AT : 1);
         int time = (flags >> 3 & 3) | (flags & DAY_BIT) >> 5;
         if (((flags & SENDER_BIT) != 0 && !hasPrefix) || time >= TIMES_IN_FORCE.length) {
             throw new MalformedDataException("unknown record " + flags);
         }
-        long senderWord = readSenderWord(flags, in);
+        long senderWord = 0;
+        if ((flags & SENDER_BIT) != 0) {
+            senderWord = UnsafeApi.getLong(base, at);
+            at += Long.BYTES;
+        }
         sender = senderWord & Long.MAX_VALUE;
         isShared = senderWord < 0;
         kind = KINDS[flags & 3];
@@ -277,17 +289,35 @@ public final class Action {
         tellsOwner = kind == ActionKind.REPLACE && (flags & TELLS_OWNER_BIT) != 0;
         timeInForce = tellsOwner ? TimeInForce.GTC : TIMES_IN_FORCE[time];
         reservation = (flags & RESERVATION_BIT) != 0;
-        session = in.readVarInt();
-        account = in.readVarInt();
-        instrument = in.readVarInt();
-        clientId.read(in);
+
+        word = UnsafeApi.getLong(base, at);
+        session = toInt(numberAt(base, at, word));
+        at += lengthOfNumber(word);
+        word = UnsafeApi.getLong(base, at);
+        account = toInt(numberAt(base, at, word));
+        at += lengthOfNumber(word);
+        word = UnsafeApi.getLong(base, at);
+        instrument = toInt(numberAt(base, at, word));
+        at += lengthOfNumber(word);
+        at += clientId.get(base, at);
         if (hasRef()) {
-            refId.read(in);
+            at += refId.get(base, at);
         } else {
             refId.clear();
         }
-        price = hasPrice() ? in.readVarLong() : 0;
-        quantity = hasQuantity() ? in.readVarLong() : 0;
+        price = 0;
+        if (hasPrice()) {
+            word = UnsafeApi.getLong(base, at);
+            price = numberAt(base, at, word);
+            at += lengthOfNumber(word);
+        }
+        quantity = 0;
+        if (hasQuantity()) {
+            word = UnsafeApi.getLong(base, at);
+            quantity = numberAt(base, at, word);
+            at += lengthOfNumber(word);
+        }
+        in.skip((int) (at - start));
         if (hasTerms) {
             ownTerms().read(in);
             hasTerms = !terms.isPlain();
@@ -337,14 +367,12 @@ public final class Action {
     }
 
     private static ActionKind skipToSession(ByteReader in) {
-        readAttemptTag(in);
+        if ((in.peekByte() & PREFIX) == PREFIX) {
+            in.skip(Integer.BYTES);
+        }
         int flags = in.readByte();
-        readSenderWord(flags, in);
+        in.skip((flags & SENDER_BIT) == 0 ? 0 : Long.BYTES);
         return KINDS[flags & 3];
-    }
-
-    private static long readSenderWord(int flags, ByteReader in) {
-        return (flags & SENDER_BIT) == 0 ? 0 : in.readWord(Long.BYTES);
     }
 
     private static void skipAfterId(ActionKind kind, ByteReader in) {
@@ -363,11 +391,7 @@ public final class Action {
         return terms;
     }
 
-    private static int readAttemptTag(ByteReader in) {
-        if ((in.peekByte() & PREFIX) != PREFIX) {
-            return NO_ATTEMPT;
-        }
-        int prefix = (int) in.readWord(Integer.BYTES);
+    private static int attemptTagIn(int prefix) {
         return (prefix & ~PREFIX_MASK & 0xFF) | prefix >>> Byte.SIZE << TAG_BITS_IN_FIRST_BYTE;
     }
 

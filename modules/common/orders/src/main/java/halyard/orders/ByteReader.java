@@ -1,6 +1,7 @@
 package halyard.orders;
 
 import java.util.Objects;
+import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -11,17 +12,22 @@ import org.jspecify.annotations.Nullable;
  * #wrap}, and every read is then one whole word from inside the buffer: lengths are too random for branches.
  */
 public final class ByteReader {
+    /** The most that may be loaded from {@link #open} on. */
+    private static final int MAX_RUN = 176;
 
     private final UnsafeBuffer shortCopy = new UnsafeBuffer(new byte[Long.BYTES]);
 
-    @SuppressWarnings("UnusedVariable") // It keeps direct memory from being freed.
     private DirectBuffer buffer = shortCopy;
 
     private byte @Nullable [] array = shortCopy.byteArray();
     private long address = shortCopy.addressOffset();
     private int lastWord;
+    private int lastRun = -1;
     private int offset;
     private int limit;
+
+    /** Takes a run that might pass the end of the memory. */
+    private byte @Nullable [] overrun;
 
     public ByteReader wrap(DirectBuffer source, int offset, int length) {
         if (offset < 0 || length < 0 || length > source.capacity() - offset) {
@@ -36,6 +42,7 @@ public final class ByteReader {
         array = whole.byteArray();
         address = whole.addressOffset();
         lastWord = whole.capacity() - Long.BYTES;
+        lastRun = (array == null ? whole.capacity() : array.length - whole.wrapAdjustment()) - MAX_RUN;
         this.offset = offset;
         this.limit = offset + length;
         return this;
@@ -82,21 +89,15 @@ public final class ByteReader {
     }
 
     private long readAnyVarLong() {
-        long word = peekWord(0);
-        long lastBytes = ~word & Ascii.TOP_BITS;
-        if (lastBytes == 0) {
-            return readLongest(word);
-        }
-        skip((Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1);
-        return SevenBits.gather(word & (lastBytes ^ (lastBytes - 1)));
+        byte[] base = base();
+        long at = open();
+        long word = UnsafeApi.getLong(base, at);
+        skip(lengthOfNumber(word));
+        return longNumberAt(base, at, word);
     }
 
     public int readVarInt() {
-        long value = readVarLong();
-        if (value > Integer.MAX_VALUE) {
-            throw new MalformedDataException("a number has more than 31 bits");
-        }
-        return (int) value;
+        return toInt(readVarLong());
     }
 
     /** Passes over so many numbers, at least one, without decoding them. */
@@ -146,7 +147,49 @@ public final class ByteReader {
         return from >= 0 && from <= lastWord + Long.BYTES - count;
     }
 
+    /**
+     * Begins a run of fields that share one check of the limit, and returns its place in {@link #base}. The caller keeps that place in
+     * a register, and ends with a {@link #skip} of what it has read. Until then, what it has read may be anything.
+     */
+    long open() {
+        if (offset <= lastRun) {
+            return address + offset;
+        }
+        buffer.getBytes(offset, Objects.requireNonNull(base()), 0, Math.min(MAX_RUN, limit - offset));
+        return BufferUtil.ARRAY_BASE_OFFSET;
+    }
+
     byte @Nullable [] base() {
+        if (offset <= lastRun) {
+            return array;
+        }
+        if (overrun == null) {
+            overrun = new byte[MAX_RUN];
+        }
+        return overrun;
+    }
+
+    /** How many bytes the number has that begins a word of a run. */
+    static int lengthOfNumber(long word) {
+        return (Long.numberOfTrailingZeros(~word & Ascii.TOP_BITS) >>> 3) + 1;
+    }
+
+    /** That number. The word must be the one at this place. */
+    static long numberAt(byte @Nullable [] base, long at, long word) {
+        int lastBytes = ~(int) word & SevenBits.TOP_BITS_OF_INT;
+        return lastBytes != 0
+                ? SevenBits.gatherInt((int) word & (lastBytes ^ (lastBytes - 1)))
+                : longNumberAt(base, at, word);
+    }
+
+    static int toInt(long number) {
+        if (number > Integer.MAX_VALUE) {
+            throw new MalformedDataException("a number has more than 31 bits");
+        }
+        return (int) number;
+    }
+
+    byte @Nullable [] array() {
         return array;
     }
 
@@ -161,13 +204,14 @@ public final class ByteReader {
         offset += count;
     }
 
-    private long readLongest(long firstEight) {
-        skip(Long.BYTES);
-        int last = readByte();
-        if (last >= 0x80) {
+    private static long longNumberAt(byte @Nullable [] base, long at, long word) {
+        long lastBytes = ~word & Ascii.TOP_BITS;
+        long number = SevenBits.gather(word & (lastBytes ^ (lastBytes - 1)));
+        long ninth = lastBytes == 0 ? UnsafeApi.getByte(base, at + Long.BYTES) : 0;
+        if (ninth < 0) {
             throw new MalformedDataException("a number has more than 63 bits");
         }
-        return SevenBits.gather(firstEight) | (long) last << SevenBits.IN_A_WORD;
+        return number | ninth << SevenBits.IN_A_WORD;
     }
 
     private static MalformedDataException cutShort() {

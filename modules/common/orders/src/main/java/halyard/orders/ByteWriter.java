@@ -67,7 +67,7 @@ public final class ByteWriter {
     /** Copies what a reader has already passed, from one of its offsets to another. */
     public void copy(ByteReader in, int from, int to) {
         if (to - from <= SHORT_COPY && offset <= lastWord - SHORT_COPY && in.hasBytesAt(from, SHORT_COPY)) {
-            byte[] source = in.base();
+            byte[] source = in.array();
             byte[] target = array;
             long sourceAt = in.placeOf(from);
             long targetAt = address + offset;

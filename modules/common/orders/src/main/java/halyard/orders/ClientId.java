@@ -25,7 +25,7 @@ public final class ClientId {
     private static final int USUAL_BYTES = 3 * Long.BYTES;
 
     /** What an ID of each length has of its third word. */
-    private static final long[] MASKS = IntStream.rangeClosed(0, MAX_ENCODED_LENGTH)
+    private static final long[] MASKS = IntStream.rangeClosed(0, MAX_ENCODED_LENGTH + 2 * Long.BYTES)
             .mapToLong(length -> maskOf(length - 2 * Long.BYTES))
             .toArray();
 
@@ -202,30 +202,26 @@ public final class ClientId {
     }
 
     public void read(ByteReader in) {
-        int length = 1 + (in.peekByte() & LENGTH_MASK);
+        in.skip(get(in.base(), in.open()));
+    }
+
+    /** Reads it within a run, and returns its length. See {@link ByteReader#open}. */
+    int get(byte @Nullable [] base, long at) {
+        long first = UnsafeApi.getLong(base, at);
+        int length = 1 + (int) (first & LENGTH_MASK);
         if (length == 1 || length > 1 + MAX_TEXT_LENGTH) {
             throw new MalformedDataException("a client ID has an impossible length");
         }
-        if (length <= USUAL_BYTES && in.hasBytesAt(in.offset(), USUAL_BYTES)) {
-            byte[] base = in.base();
-            long at = in.placeOf(in.offset());
-            word0 = UnsafeApi.getLong(base, at) & MASKS[length + 2 * Long.BYTES];
-            word1 = UnsafeApi.getLong(base, at + Long.BYTES) & MASKS[length + Long.BYTES];
-            word2 = UnsafeApi.getLong(base, at + 2 * Long.BYTES) & MASKS[length];
-            word3 = 0;
-            word4 = 0;
-        } else {
-            readAny(in, length);
+        word0 = first & MASKS[length + 2 * Long.BYTES];
+        word1 = UnsafeApi.getLong(base, at + Long.BYTES) & MASKS[length + Long.BYTES];
+        word2 = UnsafeApi.getLong(base, at + 2 * Long.BYTES) & MASKS[length];
+        word3 = 0;
+        word4 = 0;
+        if (length > USUAL_BYTES) {
+            word3 = UnsafeApi.getLong(base, at + 3 * Long.BYTES) & MASKS[length - Long.BYTES];
+            word4 = UnsafeApi.getLong(base, at + 4 * Long.BYTES) & MASKS[length - 2 * Long.BYTES];
         }
-        in.skip(length);
-    }
-
-    private void readAny(ByteReader in, int length) {
-        word0 = peek(in, 0, length);
-        word1 = peek(in, Long.BYTES, length);
-        word2 = peek(in, 2 * Long.BYTES, length);
-        word3 = length > USUAL_BYTES ? peek(in, 3 * Long.BYTES, length) : 0;
-        word4 = length > USUAL_BYTES ? peek(in, 4 * Long.BYTES, length) : 0;
+        return length;
     }
 
     static void skip(ByteReader in) {
@@ -272,10 +268,6 @@ public final class ClientId {
         if (first + 1 < WORDS) {
             setWord(first + 1, word(first + 1) | bytes >>> 1 >>> ~shift);
         }
-    }
-
-    private static long peek(ByteReader in, int distance, int length) {
-        return in.peekWord(distance) & maskOf(length - distance);
     }
 
     private static long maskOf(int bytesLeft) {

@@ -116,13 +116,13 @@ public final class Result {
             at = putVarLong(base, at, fillCount);
             at = putVarLong(base, at, filledBefore);
         }
-        out.close(at);
         if (trail.exists) {
-            trail.write(out);
+            at = trail.put(base, at);
             if (fillCount > 0) {
-                value.write(out);
+                at = value.put(base, at);
             }
         }
+        out.close(at);
     }
 
     /** Passes over a result. If it has fills, a trail or an extension, it stops anywhere and returns false. */

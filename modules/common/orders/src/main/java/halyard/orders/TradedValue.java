@@ -3,6 +3,7 @@ package halyard.orders;
 import static halyard.orders.ByteWriter.putVarLong;
 
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The sum of price times quantity over some fills, in ticks times lots, which may need 90 bits. Mutable and reused. */
 public final class TradedValue {
@@ -73,8 +74,12 @@ public final class TradedValue {
     }
 
     public void write(ByteWriter out) {
-        byte[] base = out.base();
-        out.close(putVarLong(base, putVarLong(base, out.open(), high), low));
+        out.close(put(out.base(), out.open()));
+    }
+
+    /** See {@link ByteWriter#putWord}. */
+    long put(byte @Nullable [] base, long at) {
+        return putVarLong(base, putVarLong(base, at, high), low);
     }
 
     public void read(ByteReader in) {

@@ -1,5 +1,7 @@
 package halyard.orders;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What an order's amendments and fills have left behind that its terms don't show. With it, a report can be made from one
  * event, by a reader that has not seen the order's others. Mutable and reused.
@@ -38,12 +40,12 @@ public final class Trail {
 
     /** It must exist. */
     public void write(ByteWriter out) {
-        value.write(out);
-        if (latestId.isEmpty()) {
-            out.writeByte(NO_ID);
-        } else {
-            latestId.write(out);
-        }
+        out.close(put(out.base(), out.open()));
+    }
+
+    /** See {@link ByteWriter#putWord}. An empty ID is packed as {@link #NO_ID}. */
+    long put(byte @Nullable [] base, long at) {
+        return latestId.put(base, value.put(base, at));
     }
 
     public void read(ByteReader in) {
