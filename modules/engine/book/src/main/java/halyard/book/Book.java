@@ -27,6 +27,11 @@ final class Book {
         return book + (side.ordinal() << LADDER_SHIFT);
     }
 
+    /** The one on the side of the order at a place. */
+    static long ladderOf(long book, long order) {
+        return book + ((Memory.get(order, Order.OWNER) & Order.SELL) << LADDER_SHIFT);
+    }
+
     static long opposite(long ladder) {
         return ladder ^ SELL_BIT;
     }

@@ -23,10 +23,9 @@ public final class BookWeights {
     private final TermsTable terms;
     private final Ladders ladders;
     private final IntToLongFunction bookOf;
-    /** Orders by a hash of their account and instrument. */
-    private final int[] byOwner = new int[1 << INDEX_BITS];
+    private final OwnOrderCounts byOwner = new OwnOrderCounts();
 
-    /** The same by the span of time in which they expire. */
+    /** Orders by a hash of their instrument and the span of time in which they expire. */
     private final int[] byExpiry = new int[1 << INDEX_BITS];
 
     private volatile BookWeight[] byInstrument = {};
@@ -44,7 +43,7 @@ public final class BookWeights {
     }
 
     public int mostOrdersOf(int account, int instrument) {
-        return byOwner[indexOf(account, instrument)];
+        return byOwner.mostOf(account, instrument);
     }
 
     /** {@link OrderTerms#NEVER} if the book has no dated order. */
@@ -91,18 +90,23 @@ public final class BookWeights {
 
     /** Loads what these actions' orders will be counted in. The result means nothing, but must be kept. */
     long warm(Action[] actions, int count) {
-        long sum = 0;
+        long sum = byOwner.warm(actions, count);
         for (int i = 0; i < count; i++) {
-            Action action = actions[i];
-            sum += byOwner[indexOf(action.account, action.instrument)]
-                    + of(action.instrument).warm();
+            sum += of(actions[i].instrument).warm();
         }
         return sum;
     }
 
+    /** Told of each action and each loaded order that has terms. */
+    void onTerms(OrderTerms given) {
+        if (given.selfTrade == SelfTradeMode.CANCEL_RESTING) {
+            byOwner.bePrompt();
+        }
+    }
+
     /** Follows an order's coming, or with -1 its end. */
     void countOwner(long at, int sign) {
-        byOwner[indexOf(Order.account(at), Order.instrument(at))] += sign;
+        byOwner.count(Order.account(at), Order.instrument(at), sign);
     }
 
     /** Counts an order as it is now, or with -1 takes it out. */

@@ -95,7 +95,7 @@ public final class Books {
     public void apply(Action action, Result result, StepListener listener) {
         steps.listener = listener;
         parts.match().beginEntry();
-        Market market = action.hasTerms() ? resting.market(action.instrument) : markets.of(action.instrument);
+        Market market = action.hasTerms() ? marketForTerms(action) : markets.of(action.instrument);
         long book = resting.book(action.instrument);
         if (!market.isPlain()) {
             consequences.expire(market, book);
@@ -522,6 +522,11 @@ public final class Books {
         parts.protections().read(in);
         busts.read(in);
         Reference.reachabilityFence(resting);
+    }
+
+    private Market marketForTerms(Action action) {
+        resting.weights().onTerms(action.terms());
+        return resting.market(action.instrument);
     }
 
     private int find(int account, int instrument, ClientId id) {

@@ -36,7 +36,9 @@ final class FillOrKill {
     }
 
     private boolean hasEnough(long book, long makers, long limit, Action action) {
-        return Book.orderCount(book) > MAX_ORDERS_FOR_EXACT_TOTALS
+        return (Ladder.hasLevelThrough(makers, limit)
+                        && Node.quantity(resting.ladders().at(Ladder.best(makers))) >= action.quantity)
+                || Book.orderCount(book) > MAX_ORDERS_FOR_EXACT_TOTALS
                 || resting.ladders().quantityThrough(makers, limit) >= action.quantity;
     }
 

@@ -93,6 +93,11 @@ final class OrderTable {
         }
     }
 
+    /** See {@link Slab#warmNew}. */
+    long warmNew(int count) {
+        return records.warmNew(count, Order.WORDS);
+    }
+
     /** Loads the rest of what the end of an order touches, outside its queue. The result means nothing, but must be kept. */
     long warmAround(long at) {
         return annexes.warm(at) + Order.older(at(Order.newer(at))) + Order.newer(at(Order.older(at)));

@@ -16,7 +16,8 @@ import org.agrona.BufferUtil;
  * would leave the processor room for fewer loads.
  */
 final class Prefetcher {
-    // The words of an action's row. New orders' rows come first, and then those of the actions that name an order.
+    // The words of a row. First come the rows of the actions that name an order, then those of new orders, and then a second one for each
+    // replace, whose order is placed again as a new one is.
     private static final int ACTION = 0;
     /** In place of the action, once that is located. */
     private static final int SESSION = ACTION;
@@ -26,6 +27,12 @@ final class Prefetcher {
     private static final int LADDER = 3;
     private static final int RANK = 4;
     private static final int SCOPE = 5;
+
+    /** Of an action that names an order: all ones if it ends that order. */
+    private static final int ENDS = LADDER;
+
+    /** Likewise: its price, or 0 unless it is a replace. */
+    private static final int PRICE = RANK;
 
     /** In the first rows of new orders: a list of the rows that are searching for their level. */
     private static final int SEARCHER = SCOPE;
@@ -38,7 +45,7 @@ final class Prefetcher {
     private static final long ROW = 8 * Long.BYTES;
 
     private final RestingOrders resting;
-    private final ByteBuffer rows = PageReserve.take((int) (PREFETCH_GROUP * ROW));
+    private final ByteBuffer rows = PageReserve.take((int) (2 * PREFETCH_GROUP * ROW));
     private final long firstRow = BufferUtil.address(rows);
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
@@ -49,38 +56,52 @@ final class Prefetcher {
     }
 
     void prefetch(Action[] actions, int count) {
-        long end = firstRow + Math.min(count, PREFETCH_GROUP) * ROW;
-        long amendments = sort(actions, firstRow, end);
-        locate(actions, amendments, end);
+        long first = firstRow;
+        long end = first + Math.min(count, PREFETCH_GROUP) * ROW;
+        long news = sort(actions, first, end);
+        locate(actions, news, end);
         long orders = resting.table().origins();
         long nodes = resting.ladders().origins();
-        loaded = resting.weights().warm(actions, Math.min(count, PREFETCH_GROUP))
-                + loadHeads(firstRow, amendments, end)
-                + loadOrders(amendments, end, orders)
-                + loadNeighbours(amendments, end, orders, resting.table().annexOrigins())
-                + searchFromRoots(firstRow, loadForks(firstRow, amendments, nodes), nodes)
-                + loadLevels(firstRow, amendments, end, orders, nodes)
-                + loadMakers(firstRow, listBestLevelsMet(firstRow, amendments), orders, nodes);
+        long sum = resting.weights().warm(actions, Math.min(count, PREFETCH_GROUP))
+                + resting.table().warmNew((int) ((end - news) / ROW))
+                + loadHeads(first, end)
+                + loadOrders(first, news, orders)
+                + loadNeighbours(first, news, orders, resting.table().annexOrigins());
+        long last = addReplacements(first, news, end, orders);
+        loaded = sum
+                + searchFromRoots(news, loadForks(news, last, nodes), nodes)
+                + loadLevels(first, news, last, orders, nodes)
+                + loadMakers(news, listBestLevelsMet(news, last), orders, nodes);
     }
 
-    /** Returns the end of the new orders' rows. */
+    /** Returns where the new orders' rows begin. */
     private static long sort(Action[] actions, long first, long end) {
         long front = first;
         long back = end;
         for (int i = 0; front < back; i++) {
             long isNew = same(actions[i].kind.ordinal(), ActionKind.NEW.ordinal());
-            back -= ROW & ~isNew;
-            Memory.set(pick(isNew, front, back), ACTION, i);
-            front += ROW & isNew;
+            back -= ROW & isNew;
+            Memory.set(pick(isNew, back, front), ACTION, i);
+            front += ROW & ~isNew;
         }
         return front;
     }
 
-    private void locate(Action[] actions, long amendments, long end) {
+    private void locate(Action[] actions, long news, long end) {
         RestingOrders books = resting;
         OrderIndex index = books.index();
         SessionRows sessions = books.sessions().rows();
-        for (long row = firstRow; row < amendments; row += ROW) {
+        for (long row = firstRow; row < news; row += ROW) {
+            Action action = actions[(int) Memory.get(row, ACTION)];
+            int kind = action.kind.ordinal();
+            Memory.set(row, SCOPE, OrderTable.scope(action.account, action.instrument));
+            Memory.set(row, BUCKET, index.bucketAt(index.hash(action.account, action.instrument, action.refId)));
+            Memory.set(row, BOOK, books.existingBook(action.instrument));
+            Memory.set(row, SESSION, sessions.existingOrdersAt(action.session));
+            Memory.set(row, ENDS, same(kind, ActionKind.CANCEL.ordinal()));
+            Memory.set(row, PRICE, action.price & same(kind, ActionKind.REPLACE.ordinal()));
+        }
+        for (long row = news; row < end; row += ROW) {
             Action action = actions[(int) Memory.get(row, ACTION)];
             long book = books.existingBook(action.instrument);
             long ladder = Book.ladder(book, action.side);
@@ -90,30 +111,20 @@ final class Prefetcher {
             Memory.set(row, LADDER, ladder);
             Memory.set(row, RANK, Ladder.rankOf(ladder, action.price));
         }
-        for (long row = amendments; row < end; row += ROW) {
-            Action action = actions[(int) Memory.get(row, ACTION)];
-            Memory.set(row, SCOPE, OrderTable.scope(action.account, action.instrument));
-            Memory.set(row, BUCKET, index.bucketAt(index.hash(action.account, action.instrument, action.refId)));
-            Memory.set(row, BOOK, books.existingBook(action.instrument));
-            Memory.set(row, SESSION, sessions.existingOrdersAt(action.session));
-        }
     }
 
-    private static long loadHeads(long first, long amendments, long end) {
+    private static long loadHeads(long first, long end) {
         long sum = 0;
         for (long row = first; row < end; row += ROW) {
             Memory.set(row, ORDER, OrderIndex.head(Memory.get(row, BUCKET)));
             sum += Book.sequence(Memory.get(row, BOOK)) + Memory.get(Memory.get(row, SESSION), 0);
         }
-        for (long row = first; row < amendments; row += ROW) {
-            Memory.set(row, NODE, Ladder.shortcut(Memory.get(row, LADDER), Memory.get(row, RANK)));
-        }
         return sum;
     }
 
-    private static long loadOrders(long amendments, long end, long orders) {
+    private static long loadOrders(long first, long news, long orders) {
         long sum = 0;
-        for (long row = amendments; row < end; row += ROW) {
+        for (long row = first; row < news; row += ROW) {
             long at = Slab.at(orders, (int) Memory.get(row, ORDER));
             // An order is nearly always the first or the second in its bucket.
             long isNamed = same(Order.scope(at), Memory.get(row, SCOPE));
@@ -123,10 +134,27 @@ final class Prefetcher {
         return sum;
     }
 
-    /** Lists the new orders whose shortcut fails, and returns the list's end. */
-    private static long loadForks(long first, long amendments, long nodes) {
+    /** Only its order tells a replace's side. Returns the end of all rows. */
+    private static long addReplacements(long first, long news, long end, long orders) {
+        long last = end;
+        for (long row = first; row < news; row += ROW) {
+            long book = Memory.get(row, BOOK);
+            long ladder = Book.ladderOf(book, Slab.at(orders, (int) Memory.get(row, ORDER)));
+            Memory.set(last, BOOK, book);
+            Memory.set(last, LADDER, ladder);
+            Memory.set(last, RANK, Ladder.rankOf(ladder, Memory.get(row, PRICE)));
+            last += ROW & ~same(Memory.get(row, PRICE), 0);
+        }
+        return last;
+    }
+
+    /** Lists the rows whose shortcut fails, and returns the list's end. */
+    private static long loadForks(long first, long end, long nodes) {
+        for (long row = first; row < end; row += ROW) {
+            Memory.set(row, NODE, Ladder.shortcut(Memory.get(row, LADDER), Memory.get(row, RANK)));
+        }
         long listEnd = first;
-        for (long row = first; row < amendments; row += ROW) {
+        for (long row = first; row < end; row += ROW) {
             long fork = Slab.at(nodes, (int) Memory.get(row, NODE));
             long rank = Memory.get(row, RANK);
             long fits = same(Node.rank(fork) >>> Node.DIGIT_BITS, rank >>> Node.DIGIT_BITS);
@@ -161,40 +189,41 @@ final class Prefetcher {
         return rounds;
     }
 
-    /** Loads a named order's annex, and the orders beside it in its queue and in its session's list. */
-    private static long loadNeighbours(long amendments, long end, long orders, long annexes) {
+    /** Loads a named order's annex, the orders beside it in its queue and, if it ends, those in its session's list. */
+    private static long loadNeighbours(long first, long end, long orders, long annexes) {
         long sum = 0;
-        for (long row = amendments; row < end; row += ROW) {
+        for (long row = first; row < end; row += ROW) {
             long at = Slab.at(orders, (int) Memory.get(row, ORDER));
+            int ends = (int) Memory.get(row, ENDS);
             Memory.set(row, NODE, Order.level(at));
             sum += Order.priority(at) + touch(annexes, Math.abs(Order.extra(at)));
             sum += touch(orders, Order.previous(at)) + touch(orders, Order.next(at));
-            sum += touch(orders, Order.newer(at)) + touch(orders, Order.older(at));
+            sum += touch(orders, Order.newer(at) & ends) + touch(orders, Order.older(at) & ends);
         }
         return sum;
     }
 
-    /** Then loads the order that a new one will follow, and the fork from which a named order's level may go. */
-    private static long loadLevels(long first, long amendments, long end, long orders, long nodes) {
+    /** Then loads the fork from which a named order's level may go, and the order that a placed one will follow. */
+    private static long loadLevels(long first, long news, long end, long orders, long nodes) {
         for (long row = first; row < end; row += ROW) {
             long level = Slab.at(nodes, (int) Memory.get(row, NODE));
             Memory.set(row, ORDER, Node.tail(level));
-            Memory.set(row, NODE, Node.parent(level));
+            Memory.set(row, NODE, Node.parent(level) & (int) same(Node.head(level), Node.tail(level)));
         }
         long sum = 0;
-        for (long row = first; row < amendments; row += ROW) {
-            sum += touch(orders, (int) Memory.get(row, ORDER));
-        }
-        for (long row = amendments; row < end; row += ROW) {
+        for (long row = first; row < news; row += ROW) {
             sum += touch(nodes, (int) Memory.get(row, NODE));
+        }
+        for (long row = news; row < end; row += ROW) {
+            sum += touch(orders, (int) Memory.get(row, ORDER));
         }
         return sum;
     }
 
     /** Returns the list's end. */
-    private static long listBestLevelsMet(long first, long amendments) {
+    private static long listBestLevelsMet(long first, long end) {
         long listEnd = first;
-        for (long row = first; row < amendments; row += ROW) {
+        for (long row = first; row < end; row += ROW) {
             long ladder = Memory.get(row, LADDER);
             long makers = Book.opposite(ladder);
             long limit = Ladder.rankOf(makers, Ladder.rankOf(ladder, Memory.get(row, RANK)));
@@ -210,6 +239,7 @@ final class Prefetcher {
         long sum = 0;
         for (long entry = first; entry < end; entry += ROW) {
             Memory.set(entry, ORDER, Node.head(Slab.at(nodes, (int) Memory.get(entry, MAKER))));
+            Memory.set(entry, ENDS, -1);
             sum += Book.lastPrice(Memory.get(entry, BOOK));
         }
         for (long entry = first; entry < end; entry += ROW) {

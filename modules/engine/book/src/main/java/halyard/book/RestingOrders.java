@@ -245,6 +245,7 @@ final class RestingOrders {
         if (given.quote) {
             Order.markAsQuote(at);
         } else {
+            weights.onTerms(given);
             terms.create(order, at, given, limit);
             weights.countExpiry(markets.of(Order.instrument(at)), given.expiresMicros, 1);
         }
@@ -266,13 +267,12 @@ final class RestingOrders {
         long levelAt = ladders.at(level);
         Order.setPlace(at, level, priority);
         Order.setQuantities(at, open, filled);
-        terms.setReserve(at, reserve);
-        reserves.add(level, terms.reserve(at));
-        ladders.addQuantity(ladder, levelAt, open);
-        exposures.addOpen(at, open);
-        weights.count(at, price, 1);
+        if (Order.hasTerms(at)) {
+            terms.setReserve(at, reserve);
+        }
+        addOpen(ladder, levelAt, at, open);
+        count(at, price, 1);
         weights.noteFront(ladder, at);
-        stateHash += digest(at, price);
         return levelAt;
     }
 
@@ -296,15 +296,11 @@ final class RestingOrders {
         surveys.beforeResize(order, at, open, reserve);
         long level = levelOf(at);
         long price = Ladder.price(ladder, level);
-        weights.count(at, price, -1);
-        stateHash -= digest(at, price);
-        exposures.addOpen(at, open - Order.openQuantity(at));
-        ladders.addQuantity(ladder, level, open - Order.openQuantity(at));
-        reserves.add(Order.level(at), reserve - terms.reserve(at));
+        addOpen(ladder, level, at, open - Order.openQuantity(at));
+        count(at, price, -1);
         Order.setQuantities(at, open, filled);
         terms.setReserve(at, reserve);
-        weights.count(at, price, 1);
-        stateHash += digest(at, price);
+        count(at, price, 1);
     }
 
     /** Takes an order out of its queue, to be placed again or discarded. */
@@ -312,12 +308,8 @@ final class RestingOrders {
         views.beforeChange(order);
         surveys.beforeWithdrawal(order, at);
         long level = levelOf(at);
-        long price = Ladder.price(ladder, level);
-        weights.count(at, price, -1);
-        stateHash -= digest(at, price);
-        exposures.addOpen(at, -Order.openQuantity(at));
-        ladders.addQuantity(ladder, level, -Order.openQuantity(at));
-        reserves.add(Order.level(at), -terms.reserve(at));
+        addOpen(ladder, level, at, -Order.openQuantity(at));
+        count(at, Ladder.price(ladder, level), -1);
         int previous = Order.previous(at);
         int next = Order.next(at);
         if ((previous | next) == NONE) {
@@ -374,9 +366,20 @@ final class RestingOrders {
         return walked;
     }
 
-    private long digest(long at, long price) {
+    private void addOpen(long ladder, long level, long at, long change) {
+        ladders.addQuantity(ladder, level, change);
+        exposures.addOpen(at, change);
+    }
+
+    /** Adds a placed order to the state hash, the reserves and the weights, or with -1 takes it out. */
+    private void count(long at, long price, int sign) {
         long digest = orders.digest(at, price);
-        return Order.hasTerms(at) ? terms.digest(at, digest) : digest;
+        if (Order.hasTerms(at)) {
+            digest = terms.digest(at, digest);
+            reserves.add(Order.level(at), sign * terms.reserve(at));
+        }
+        stateHash += sign * digest;
+        weights.count(at, price, sign);
     }
 
     private int addBook(int instrument) {
