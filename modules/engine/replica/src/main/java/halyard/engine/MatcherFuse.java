@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.engine.matcher.MatchingStage;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.ForwardingLoop;
@@ -18,6 +19,7 @@ import org.agrona.DirectBuffer;
 final class MatcherFuse implements ForwardingLoop {
     private final Loop loop;
     private final Consumer<RuntimeException> onBlown;
+    private volatile Runnable stir = () -> {};
     private boolean isBlown;
 
     MatcherFuse(Loop loop, Consumer<RuntimeException> onBlown) {
@@ -25,7 +27,9 @@ final class MatcherFuse implements ForwardingLoop {
         this.onBlown = onBlown;
     }
 
-    Duty around(Duty duty) {
+    /** The stage is stirred by whatever asks this loop for a turn, or is called back by it. */
+    Duty around(MatchingStage duty) {
+        stir = duty::stir;
         return nowNs -> {
             try {
                 return isBlown ? Long.MAX_VALUE : duty.work(nowNs);
@@ -39,6 +43,12 @@ final class MatcherFuse implements ForwardingLoop {
     @Override
     public Loop loop() {
         return loop;
+    }
+
+    @Override
+    public void wake() {
+        stir.run();
+        loop.wake();
     }
 
     @Override
@@ -81,6 +91,7 @@ final class MatcherFuse implements ForwardingLoop {
     }
 
     private void run(Runnable step) {
+        stir.run();
         try {
             if (!isBlown) {
                 step.run();

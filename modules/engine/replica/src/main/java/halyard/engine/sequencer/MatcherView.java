@@ -116,7 +116,10 @@ public final class MatcherView {
     public void tell(Consumer<MatchingStage> task) {
         MatchingStage target = Objects.requireNonNull(stage);
         if (!hasStopped) {
-            requests.post(() -> task.accept(target));
+            requests.post(() -> {
+                target.stir();
+                task.accept(target);
+            });
         }
     }
 
