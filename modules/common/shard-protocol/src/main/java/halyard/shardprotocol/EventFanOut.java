@@ -44,6 +44,7 @@ public final class EventFanOut {
     private long tradeSeats;
     private long pieceOffset = NO_PIECE;
     private int pieceLength;
+    private boolean isSorted;
     private long taken;
     private @Nullable EventFanOut overflow;
 
@@ -92,14 +93,14 @@ public final class EventFanOut {
     /** Takes up the piece at an offset. Returns its length, which is not positive unless it is in memory. */
     public int load(RecentBlocks history, long offset, int maxLength) {
         if (offset != pieceOffset || pieceLength > maxLength) {
-            sort(offset, history.read(offset, piece, 0, maxLength));
+            takeUp(offset, history.read(offset, piece, 0, maxLength));
         }
         return pieceLength;
     }
 
     public void load(long offset, DirectBuffer blocks, int start, int length) {
         piece.putBytes(0, blocks, start, length);
-        sort(offset, length);
+        takeUp(offset, length);
     }
 
     /** Whether the history from there on is known to hold nothing for a reader without topics. */
@@ -109,6 +110,7 @@ public final class EventFanOut {
 
     /** The seats that want any of the piece. */
     public long seatsConcerned() {
+        sort();
         long seats = 0;
         for (int group = 0; group < groups.count(); group++) {
             seats |= groups.seats(group);
@@ -118,6 +120,7 @@ public final class EventFanOut {
 
     /** Writes a seat's excerpt of each block in the piece. Returns their length, which is at most the piece's. */
     public int deal(long seat, MutableDirectBuffer into, int at) {
+        sort();
         int length = 0;
         int group = 0;
         for (int block = 0, blockEnd; block < pieceLength; block = blockEnd) {
@@ -141,8 +144,11 @@ public final class EventFanOut {
 
     /** Like {@link #deal}, for a seat without topics. One excerpt stands for many blocks, unless some event is for all. */
     int dealNothing(long seat, MutableDirectBuffer into, int at) {
-        if (groups.hasOneForAll()) {
-            return deal(seat, into, at);
+        if (!hasOnlyTopicsFrom(pieceOffset)) {
+            sort();
+            if (groups.hasOneForAll()) {
+                return deal(seat, into, at);
+            }
         }
         int length = 0;
         for (int block = 0; block < pieceLength; block += EventBlock.length(piece, block)) {
@@ -154,12 +160,21 @@ public final class EventFanOut {
         return length + skipped.take(into, at + length);
     }
 
-    private void sort(long offset, int length) {
+    private void takeUp(long offset, int length) {
         pieceOffset = length > 0 ? offset : NO_PIECE;
         pieceLength = length;
+        isSorted = false;
+    }
+
+    /** Notes who wants each group of the piece, unless that is done. */
+    private void sort() {
+        if (isSorted) {
+            return;
+        }
+        isSorted = true;
         groups.clear();
-        for (int block = 0; block < length; block += EventBlock.length(piece, block)) {
-            long firstNote = notes.firstOf(offset + block);
+        for (int block = 0; block < pieceLength; block += EventBlock.length(piece, block)) {
+            long firstNote = pieceOffset == NO_PIECE ? TopicNotes.UNKNOWN : notes.firstOf(pieceOffset + block);
             if (firstNote == TopicNotes.UNKNOWN) {
                 sortBlock(block);
             } else {

@@ -16,7 +16,8 @@ import org.agrona.BufferUtil;
  * would leave the processor room for fewer loads.
  */
 final class Prefetcher {
-    // The words of a row. First come the rows of the actions that name an order, then those of new orders, and then a second one for each
+    // The words of a row. First come the rows of the actions that name an order, then those of new orders, and then a
+    // second one for each
     // replace, whose order is placed again as a new one is.
     private static final int ACTION = 0;
     /** In place of the action, once that is located. */

@@ -48,7 +48,7 @@ final class PlaceReader {
         out.position = landmarks.positionOf(place, EventBlock.position(buffer, block));
         events.wrapEvents(buffer, block + start, EventBlock.length(buffer, block) - start, out.position);
         return out.position != Landmarks.NONE
-                && (events.skimForId() || events.next())
+                && events.next()
                 && key.is(events.action.account, events.action.instrument, events.action.clientId)
                 && copyFromStart(place, block, out);
     }

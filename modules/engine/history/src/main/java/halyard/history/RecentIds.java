@@ -15,6 +15,9 @@ final class RecentIds {
     /** The first table is this much smaller than the others, so that opening is quick. */
     private static final int SMALL_TABLE_DIVISOR = 16;
 
+    /** What the reading of most actions' events touches. */
+    private static final int USUAL_EVENT_BYTES = 112;
+
     private static final long NO_PLACE = -1;
 
     private final Storage storage;
@@ -222,7 +225,8 @@ final class RecentIds {
             sum += buffer.getByte(warmedBlocks[i])
                     + buffer.getByte(warmedBlocks[i] + EventBlock.HEADER_LENGTH - 1)
                     + buffer.getByte(event)
-                    + buffer.getByte(Math.min(event + CACHE_LINE_LENGTH, buffer.capacity() - 1));
+                    + buffer.getByte(Math.min(event + CACHE_LINE_LENGTH, buffer.capacity() - 1))
+                    + buffer.getByte(Math.min(event + USUAL_EVENT_BYTES, buffer.capacity() - 1));
         }
         for (int i = 0; i < count; i++) {
             sum += landmarks.warm(warmedPlaces[i]);

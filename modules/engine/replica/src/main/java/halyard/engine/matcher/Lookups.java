@@ -56,6 +56,9 @@ final class Lookups {
     private long ended;
     private long seenSweepChanges;
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
+
     Lookups(MatcherParts parts, IntFunction<@Nullable Replies> repliesByLink) {
         loop = parts.loop();
         history = parts.history();
@@ -131,6 +134,9 @@ final class Lookups {
             if (action.kind == ActionKind.CANCEL && group[i].ticket != Question.NO_TICKET) {
                 cancels[cancelCount++] = action;
             }
+        }
+        for (int i = 0; i < grouped; i++) {
+            loaded += names.generationOf(group[i].action.session);
         }
         if (cancelCount > 0) {
             matcher.state().books.prefetch(cancels, cancelCount);
