@@ -14,6 +14,7 @@ import halyard.clientprotocol.sbe.InvalidEncoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.OriginCode;
 import halyard.clientprotocol.sbe.OutcomeCode;
 import halyard.clientprotocol.sbe.RejectEncoder;
 import halyard.clientprotocol.sbe.SideCode;
@@ -108,6 +109,7 @@ public final class Answers {
                 .repeat(code(ack.repeat))
                 .request(AckEncoder.requestNullValue())
                 .attemptTag(0)
+                .origin(OriginCode.HOLDER)
                 .cancelCause(CancelCauseCode.get((short) ack.cancelCause.ordinal()));
         deliver(putId(putId(ackOut.limit(), ack.clientId), ack.refId));
     }
