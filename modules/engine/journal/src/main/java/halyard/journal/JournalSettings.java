@@ -5,7 +5,7 @@ package halyard.journal;
  *
  * @param maxBatch the longest batch; it must be the same on all replicas
  * @param memory the tail that is kept in memory, a power of two; whatever is not final must fit many times
- * @param maxTransfer the most that one read or write of the segments moves
+ * @param maxTransfer the most that one read of the segments moves
  * @param segment the size of a file; a folder keeps the size that it was made with
  */
 public record JournalSettings(int maxBatch, int memory, int maxTransfer, int segment) {
@@ -23,6 +23,11 @@ public record JournalSettings(int maxBatch, int memory, int maxTransfer, int seg
     /** The size of a node's commit log. */
     int commitLog() {
         return commitLogBeside(segment);
+    }
+
+    /** Each write waits for a sync, so a backlog goes much faster in long ones. */
+    int longestSegmentWrite() {
+        return Math.max(maxTransfer, memory / 8);
     }
 
     int longestLogWrite() {

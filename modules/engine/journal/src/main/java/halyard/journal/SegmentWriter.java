@@ -53,7 +53,7 @@ final class SegmentWriter {
         this.ring = ring;
         this.segments = segments;
         worker = loop.syncWorker("sync");
-        staged = disk.allocateAligned(settings.maxTransfer());
+        staged = disk.allocateAligned(settings.longestSegmentWrite());
         stagedView = new UnsafeBuffer(staged);
     }
 

@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryBudgetTest {
     private static final long MB = 1 << 20;
@@ -53,6 +55,16 @@ class MemoryBudgetTest {
 
         assertThat(budget.idBytes()).isEqualTo(Tuning.DEFAULT.idMemoryMb() * MB);
         assertThat(BookRoom.isNearlyFull(12_000_000, budget.orders())).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 640, 16", "4, 8192, 384", "16, 2048, 49", "16, 8192, 384"})
+    void backlogsTakeTheirHeapFromTheOrders(int shards, long heapMb, long backlogMb) {
+        var budget = MemoryBudget.divide(64_000 * MB, heapMb * MB, shards, Tuning.DEFAULT);
+
+        assertThat(budget.backlogBytes() / MB).isEqualTo(backlogMb);
+        assertThat(shards * (16 * MB + 72 * budget.orders()) + 160 * budget.orders() + budget.backlogBytes())
+                .isLessThan(heapMb * MB);
     }
 
     @Test

@@ -74,23 +74,22 @@ final class Backing {
         }
     }
 
-    /** The primary if it can be heard and still has what is needed, and otherwise any peer that is further on. */
+    /** The primary if it can be heard, is fast enough and still has what is needed, and otherwise any peer that is further on. */
     private void chooseSource(@Nullable Peer primary, long nowNs) {
         Peer lastSource = checkpointSource;
         checkpointSource = null;
         Peer other = peers[0] == primary ? peers[1] : peers[0];
-        if (primary != null && detour.isTaken(primary, other, nowNs)) {
-            intake.want(Stream.FINAL, other);
-            return;
-        }
-        boolean audible = primary != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
+        boolean detours = primary != null && detour.isTaken(primary, other, nowNs);
+        boolean audible = primary != null && !detours && self.silenceNs(nowNs) < timeouts.takeoverNs();
         if (primary != null && audible && primary.said.journalStart() <= neededFrom(primary)) {
             intake.want(Stream.LEAD, primary);
             return;
         }
         Peer current = null;
         for (Peer peer : peers) {
-            if (!peer.heardWithin(nowNs, timeouts.takeoverNs()) || !self.sharesIncarnationWith(peer)) {
+            if (!peer.heardWithin(nowNs, timeouts.takeoverNs())
+                    || !self.sharesIncarnationWith(peer)
+                    || (detours && peer == primary)) {
                 continue;
             }
             if (peer.said.journalStart() > journal.knownFinal()) {

@@ -1,6 +1,7 @@
 package halyard.replication;
 
 import halyard.journal.Journal;
+import halyard.replication.sbe.Stream;
 import halyard.runtime.Loop;
 
 /**
@@ -9,6 +10,8 @@ import halyard.runtime.Loop;
  */
 final class Detour {
     private static final long NEVER = Long.MAX_VALUE;
+    /** One stall of this replica's own makes the gap grow once. */
+    private static final int GROWTHS_IN_A_ROW = 2;
 
     private final Standing self;
     private final Journal journal;
@@ -17,6 +20,7 @@ final class Detour {
     private final long leastGap;
     private boolean taken;
     private long gapBefore;
+    private int growths;
     private long judgeAtNs = NEVER;
 
     Detour(Standing self, Timeouts timeouts, Loop loop) {
@@ -27,36 +31,39 @@ final class Detour {
         leastGap = self.farBehindBytes / 8;
     }
 
-    /** Whether to take batches from the other backup now. */
+    /** Whether to take batches, or a checkpoint, from the other backup now. */
     boolean isTaken(Peer primary, Peer other, long nowNs) {
         long gap = other.said.knownFinal() - journal.end();
-        if (!taken && gap <= leastGap) {
+        if (!taken && (gap <= leastGap || primary.said.journalStart() > journal.knownFinal())) {
             judgeAtNs = NEVER;
             return false;
         }
         if (!canFeed(other, nowNs) || (taken && deliversFirst(primary, other))) {
             taken = false;
             judgeAtNs = NEVER;
-        } else if (!taken && hasGrown(gap, nowNs)) {
+        } else if (!taken && keepsGrowing(gap, nowNs)) {
             loop.log("takes the journal by way of " + other.site + ": the link from " + primary.site + " is too slow");
             taken = true;
         }
         return taken;
     }
 
+    /** It must take the primary's batches itself, or nothing would become final. */
     private boolean canFeed(Peer other, long nowNs) {
         return other.follows(self.epoch)
-                && other.heardWithin(nowNs, timeouts.takeoverNs())
-                && other.said.journalStart() <= journal.knownFinal();
+                && other.said.wanted() == Stream.NONE
+                && other.said.silenceNs() < timeouts.takeoverNs()
+                && other.heardWithin(nowNs, timeouts.takeoverNs());
     }
 
     /** The primary's news is no older than the other's, and its batches are here too. */
     private boolean deliversFirst(Peer primary, Peer other) {
-        return primary.said.journalEnd() >= other.said.knownFinal() && journal.end() >= primary.said.journalEnd();
+        long end = primary.said.journalEnd();
+        return end >= other.said.knownFinal() && Math.max(journal.end(), primary.sentUpTo) >= end;
     }
 
     /** A replica that is catching up closes the gap, and one whose own disk is the cause has little room. */
-    private boolean hasGrown(long gap, long nowNs) {
+    private boolean keepsGrowing(long gap, long nowNs) {
         if (journal.appendLimit() - journal.end() < self.farBehindBytes) {
             judgeAtNs = NEVER;
             return false;
@@ -64,9 +71,9 @@ final class Detour {
         if (judgeAtNs != NEVER && nowNs < judgeAtNs) {
             return false;
         }
-        boolean hasGrown = judgeAtNs != NEVER && gap > gapBefore;
+        growths = judgeAtNs != NEVER && gap > gapBefore ? growths + 1 : 0;
         gapBefore = gap;
         judgeAtNs = nowNs + timeouts.lagNs();
-        return hasGrown;
+        return growths >= GROWTHS_IN_A_ROW;
     }
 }

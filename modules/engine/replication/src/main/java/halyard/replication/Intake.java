@@ -60,6 +60,7 @@ final class Intake {
 
     /** Returns false if the batches belong to a history that this journal can't be part of. */
     boolean take(Peer from, EntriesDecoder entries, DirectBuffer frame) {
+        from.sentUpTo = entries.journalOffset() + entries.batchesLength();
         boolean wanted = isWanted(from, entries);
         if (!wanted && !isPassedOn(entries)) {
             return true;

@@ -27,6 +27,9 @@ final class Peer {
     /** Those of the present link. */
     Lanes lanes = new Lanes();
 
+    /** Where its latest batches ended, whether or not they could be taken. */
+    long sentUpTo;
+
     long parcelsArrived;
     long parcelsTaken;
     long parcelNs = -Timeouts.FOREVER_NS;
@@ -75,6 +78,7 @@ final class Peer {
         heard = false;
         level = FeatureLevel.OLDEST_PEER;
         isOnFormerFolder = false;
+        sentUpTo = 0;
         parcelsArrived = 0;
         parcelsTaken = 0;
     }

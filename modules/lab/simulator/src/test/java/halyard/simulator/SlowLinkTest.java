@@ -66,6 +66,36 @@ final class SlowLinkTest extends Scenario {
     }
 
     @Test
+    void andIfWestLosesOnlyNorth() {
+        takeTheDetour();
+        cut(north, west);
+        narrow(north, south, 1_000_000);
+
+        assertThat(longestPauseWhileTrading(north, 2 * SECOND)).isLessThan(SECOND);
+    }
+
+    @Test
+    void aDetourEndsUnderLoadThoughSouthHadToDropNorthsBatches() {
+        takeTheDetour();
+        assertThat(Operator.handOver(venue, venue.venue, north, Site.WEST)).isEmpty();
+        trade(west, 1);
+        isolate(south);
+        longestPauseWhileTrading(west, 100 * MS);
+        runUntil(
+                "North's turn",
+                SECOND,
+                () -> Operator.handOver(venue, venue.venue, west, Site.NORTH).isEmpty());
+        network.heal();
+        narrow(north, south, BYTES_A_SECOND);
+        longestPauseWhileTrading(north, 2 * SECOND);
+        network.heal();
+
+        longestPauseWhileTrading(north, 2 * SECOND);
+
+        assertThat(lackedBy(south)).isNotPositive();
+    }
+
+    @Test
     void aSlowDiskIsNoReasonForIt() {
         slowSyncs(south, SECOND);
 
@@ -117,7 +147,7 @@ final class SlowLinkTest extends Scenario {
 
     private void takeTheDetour() {
         narrow(north, south, BYTES_A_SECOND);
-        longestPauseWhileTrading(north, SECOND);
+        longestPauseWhileTrading(north, 1500 * MS);
         assertThat(timesLogged(DETOUR)).isOne();
     }
 
