@@ -108,6 +108,11 @@ public final class EventFanOut {
         return notes.coverAllFrom(offset);
     }
 
+    /** Whether a reader without topics needs any of the piece. */
+    public boolean hasEventForAll() {
+        return groups.hasOneForAll();
+    }
+
     /** The seats that want any of the piece. */
     public long seatsConcerned() {
         sort();
@@ -146,7 +151,7 @@ public final class EventFanOut {
     int dealNothing(long seat, MutableDirectBuffer into, int at) {
         if (!hasOnlyTopicsFrom(pieceOffset)) {
             sort();
-            if (groups.hasOneForAll()) {
+            if (hasEventForAll()) {
                 return deal(seat, into, at);
             }
         }

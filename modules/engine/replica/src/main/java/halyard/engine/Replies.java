@@ -185,9 +185,18 @@ public final class Replies {
         }
     }
 
-    /** Whether the link wants no topic, and the history from there on is known to have nothing that all must hear. */
-    public boolean needsNothingFrom(long offset) {
-        return linkFilter != null && linkFilter.isEmpty() && linkFilter.eventFanOut.hasOnlyTopicsFrom(offset);
+    public boolean wantsNoTopic() {
+        return linkFilter != null && linkFilter.isEmpty();
+    }
+
+    /** See {@link EventFanOut#hasOnlyTopicsFrom}. */
+    public boolean hasOnlyTopicsFrom(long offset) {
+        return linkFilter != null && linkFilter.eventFanOut.hasOnlyTopicsFrom(offset);
+    }
+
+    /** Of the {@link #recentEvents} that have just gone. */
+    public boolean hasSentAnEventForAll() {
+        return linkFilter == null || linkFilter.eventFanOut.hasEventForAll();
     }
 
     /** Sends blocks straight from the history's memory. Returns their span, or -1 if they are only on disk. */

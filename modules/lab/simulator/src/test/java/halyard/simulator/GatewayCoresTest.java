@@ -13,6 +13,7 @@ import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.gateway.uplink.Uplink;
 import halyard.orders.Action;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TimeInForce;
@@ -68,6 +69,26 @@ final class GatewayCoresTest {
         int statuses = Site.COUNT * 400 / 40;
         assertThat(idle.frames).isLessThanOrEqualTo(statuses + 2 * 400 / 10);
         assertThat(idle.sockets).hasSize(Site.COUNT);
+    }
+
+    @Test
+    void butItHearsAtOnceWhatAllMustHear() {
+        Session idle = new Core().logOn(0, new Onlooker());
+        Session trader = new Core().logOn(1, new Onlooker());
+
+        for (int rate = 1000; rate < 1020; rate++) {
+            world.runFor(23 * MS);
+            submit(trader); // Its rest begins with this.
+            world.runFor(4 * MS);
+            long before = trader.reports.position(0);
+            Operator.changeRules(
+                    venue, venue.primaryOf(0).orElseThrow(), List.of(new Setting.Rate(1, rate)), answer -> {});
+            assertThat(world.runUntil(() -> trader.reports.position(0) > before, SECOND))
+                    .isTrue();
+            world.runFor(MS / 2);
+
+            assertThat(idle.reports.position(0)).isGreaterThan(before);
+        }
     }
 
     @Test

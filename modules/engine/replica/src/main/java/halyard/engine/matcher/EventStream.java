@@ -30,6 +30,8 @@ final class EventStream {
     private boolean failed;
     private long retryNs;
     private long restsUntilNs;
+    /** This rest was broken for nothing, as by a FIX mark. A crowd makes thousands a second. */
+    private boolean restsDeeply;
 
     EventStream(History history, Link link, Replies replies, Queries queries) {
         this.history = history;
@@ -79,7 +81,8 @@ final class EventStream {
         if (reading || nowNs < retryNs || !hasMore()) {
             return Long.MAX_VALUE;
         }
-        if (nowNs < restsUntilNs && replies.needsNothingFrom(cursor)) {
+        boolean isResting = nowNs < restsUntilNs && replies.wantsNoTopic();
+        if (isResting && (restsDeeply || replies.hasOnlyTopicsFrom(cursor))) {
             return restsUntilNs;
         }
         if (link.backlog() > MAX_BACKLOG) {
@@ -89,6 +92,7 @@ final class EventStream {
         if (sent > 0) {
             cursor += sent;
             if (!hasMore()) {
+                restsDeeply = isResting && !replies.hasSentAnEventForAll();
                 // All that rest end it together, and so share one reading of the history.
                 restsUntilNs = (nowNs / REST_NS + 1) * REST_NS;
             }
