@@ -79,7 +79,8 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [the firms' manual](firms-manual.md) | How the firms' pages were made readable, and the gateway's details that they leave out. |
 | [gateway-cost](gateway-cost.md) | Few sessions on one thread, a cheaper uplink, attempts in order, and plans of cores. |
 | [crowd-tail](crowd-tail.md) | Where the tail of 10,000 sessions comes from, gaps between turns, and cores for a crowd. |
-| [uplink](uplink.md) | One set of links, credit and events for all of a gateway's threads, and what its hops cost. |
+| [uplink](uplink.md) | One set of links, credit and events for all of a gateway's threads, and what its hops cost. Since removed. |
+| [gateway-cores](gateway-cores.md) | Few threads for all protocols, each with its own links, and housekeeping from one tick. |
 | [feed nodes](feed-nodes.md) | One log of the public feed for all of a node's threads, rounds of writes, and streams for people. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [text-simulator](text-simulator.md) | How FIX, HTTP and WebSocket came into the simulator, and what that found. |

@@ -1,5 +1,7 @@
 # One uplink for all of a gateway's threads
 
+It was replaced by [cores with their own links](gateway-cores.md). The last commit that has it is e05d86a1.
+
 ## The problem
 
 Each gateway core had its own links. A gateway had up to five cores, and with pools of workers it has over twenty. Each would have cost every replica a

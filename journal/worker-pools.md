@@ -9,7 +9,7 @@ A full thread also accepted only 16 connections in each 30 ms turn. When North d
 
 ## The design
 
-[Architecture](../docs/architecture.md#pools) describes it. These options were weighed on paper, and only the chosen ones were built.
+[Architecture](../docs/architecture.md#cores) describes it. These options were weighed on paper, and only the chosen ones were built.
 
 | question | options | why |
 | --- | --- | --- |

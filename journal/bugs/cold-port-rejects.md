@@ -7,6 +7,6 @@ A first WebSocket `subscribe` could get `no_primary` in the same way.
 
 **Cause.** Each port had a core with links of its own. Those cost the replicas so much that a core existed only while it was used, and a new one knew no firm or instrument until it had heard a shard.
 
-**Fix.** All cores share [one uplink](../uplink.md), so an idle one costs the replicas nothing, and each runs from the start.
+**Fix.** All ports share [the same few cores](../gateway-cores.md), and each runs from the start. An idle one costs the replicas little. At first the fix was [one uplink](../uplink.md) for many cores.
 
 **Test.** `PortsOfOneGatewayTest`. Its subscription failed before the fix. Its mass cancel already passed, since a mass cancel no longer needs a shard to have named its firm.

@@ -1,0 +1,41 @@
+# A gateway's cores
+
+## The problem
+
+Between 0.2.0 and 0.4.0 a gateway's action got no dearer, but its turn did, by about 1.1 µs an action. Nearly all of that came with [the shared uplink](uplink.md) and [the pools](worker-pools.md).
+Even the worker that ran the uplink went through two mailboxes, a channel and an atomic pool of credit. Every turn asked each part of each shard whether it had work. With three interfaces, a default gateway had about 25 cores, and each kept waking.
+
+A prototype whose threads had their own links took half the cores, and in a crowd three such threads beat one thread fed by three that only made socket calls.
+
+## Decisions
+
+- **A core is a thread with its own links.** A replica can't tell it from a gateway, so every argument about two gateways holds for two cores. The uplink's mailboxes, its second filter and its channels went, at both ends.
+- **All protocols share the cores.** That is what makes own links affordable: a default gateway has 8, against 25. The listeners stay apart, so that a flood of handshakes at one port keeps nobody from another.
+- **Binary sessions fill a core before the next is used, and text firms spread from the other end.** A text action costs ten times a binary one, and a firm can bring any number of sessions.
+- **Housekeeping runs within 1 ms of any turn, and no more often** (`Chores`). No part has to say that it has work, so none can forget to. A quiet core does its chores in the turn itself. An answer to a query, a change of primary, a new session or a control runs them at once.
+- **A batch leaves at the end of the thread's turn,** from a list of the links that have one. Before, the first attempt of each batch woke its own loop.
+
+### Credit
+
+| option | judgement |
+| --- | --- |
+| The whole window for each core | Triples what can wait at a primary in an overload, where a cancel can't pass it. Not built. |
+| A third each | A gateway with one busy core could have 682 actions under way, which is 230,000 a second at 3 ms. Not built. |
+| The old pool, which cores take from and give back to in each turn | Atomics in every turn, and a lock and wake-ups when it ran out. |
+| **A third for sure, and whatever the others weren't using at their last tick** | A core reads only its own fields for each action. The window can be passed by two thirds, until the greedy core's actions are released. |
+
+### A core without sessions
+
+It must not be [cold](bugs/cold-port-rejects.md), so it keeps its links, the directory and its place in the history.
+
+| option | judgement |
+| --- | --- |
+| It doesn't follow, and jumps to a status's position when a session comes | It would miss trips and busts, and every reader would need a second way to start. Not built. |
+| It follows like any other | A packet for each block and each idle core, on the hot sequencer. |
+| **The replica lets a link without topics rest for 10 ms,** and then sends one empty excerpt for all the blocks | The gateway needs no code for it. A control, or any request, ends the rest. |
+
+The matcher only knows that a block has some rare event. A FIX mark is one, and a crowd makes thousands a second, so a rest that was broken for nothing isn't broken again.
+
+### The price at the replicas
+
+A default local cluster's replica now has about 70 links, against 9. So its turn visits them only when one has asked for something or statuses are due, and it sends eight routine statuses a turn. All 70 would hold up a turn for about 0.4 ms, by the cost of a send.
