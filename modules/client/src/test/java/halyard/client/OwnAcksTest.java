@@ -64,6 +64,7 @@ class OwnAcksTest {
         scene.order("used");
         scene.run(1);
         north.sequencedTag = north.last().tag();
+        north.origin = OriginCode.OWN;
         north.ack(north.last(), 0, true);
         scene.run(1);
 

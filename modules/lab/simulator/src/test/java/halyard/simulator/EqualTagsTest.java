@@ -7,6 +7,8 @@ import halyard.clientprotocol.sbe.OriginCode;
 import halyard.journal.Journal;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two programs send one ID with one tag on one session. Only the one whose attempt was sequenced may hear that it was. */
 final class EqualTagsTest extends PlainScenario {
@@ -35,8 +37,9 @@ final class EqualTagsTest extends PlainScenario {
         assertThat(later.isAckOwn).isFalse();
     }
 
-    @Test
-    void ofTheHolderAndADisplacedProgramsCancel() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofTheHolderAndADisplacedProgramsCancel(boolean isResubmitted) {
         PlainClient earlier = logOnWithOrder(Site.WEST);
         PlainClient later = logOn(Site.NORTH);
         earlier.attemptTag = TAG;
@@ -46,9 +49,10 @@ final class EqualTagsTest extends PlainScenario {
         run(5);
         Journal journal = venue.replica(Site.NORTH, 0).replica().journal();
         long end = journal.end();
-        venue.await("the cancel from West", SimulatedVenue.SECOND, () -> journal.end() > end);
+        world.runUntil(() -> journal.end() > end, SimulatedVenue.SECOND); // The cancel from West is not yet final.
 
         later.attemptTag = TAG;
+        later.resubmits = isResubmitted;
         later.cancel("both", "order");
         run(200);
 

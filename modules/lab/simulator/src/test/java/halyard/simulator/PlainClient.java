@@ -51,6 +51,7 @@ final class PlainClient implements LinkHandler {
     /** For what it sends next. */
     long attemptTag;
 
+    boolean resubmits;
     int instrument = 1;
 
     // Of its last ack, and its last barrier.
@@ -280,7 +281,7 @@ final class PlainClient implements LinkHandler {
                 .kind(kind)
                 .side(SideCode.BUY)
                 .timeInForce(TimeInForceCode.GTC)
-                .resubmission(Bool.NO)
+                .resubmission(resubmits ? Bool.YES : Bool.NO)
                 .attemptTag((int) attemptTag)
                 .deadlineNs(deadlineNs)
                 .clientId(id)
