@@ -1,13 +1,11 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.CloseCode;
-import halyard.events.EventReader;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.Meters;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
-import halyard.gateway.orders.IdTexts;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.session.Presence;
@@ -253,12 +251,6 @@ final class Connection extends EncodingClient implements LinkHandler, Requester 
             held.release();
             sendHeartbeat(); // It covers the reports that were held.
         }
-    }
-
-    @Override
-    public void onAnswer(long request, EventReader event, IdTexts ids) {
-        super.onAnswer(request, event, ids);
-        Objects.requireNonNull(session).onAckSent();
     }
 
     @Override

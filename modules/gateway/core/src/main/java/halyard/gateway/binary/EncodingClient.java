@@ -5,12 +5,12 @@ import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.events.EventReader;
 import halyard.gateway.orders.IdTexts;
-import halyard.gateway.orders.Sender;
 import halyard.gateway.queries.Sequences;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.reports.FeedUpdate;
 import halyard.gateway.session.Client;
 import halyard.gateway.session.PassedBarrier;
+import halyard.gateway.session.Session;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
@@ -35,7 +35,7 @@ abstract class EncodingClient implements Client {
     Link link;
 
     @SuppressWarnings("NullAway.Init") // Set by the logon.
-    Sender sender;
+    Session sender;
 
     EncodingClient(Port port, Link link) {
         this.port = port;
@@ -65,6 +65,7 @@ abstract class EncodingClient implements Client {
     @Override
     public void onAnswer(long request, EventReader event, IdTexts ids) {
         port.reports.answer(link, sender.originOf(event.action), request, event, ids);
+        sender.onAckSent();
     }
 
     @Override

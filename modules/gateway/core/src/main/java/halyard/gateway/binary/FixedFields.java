@@ -6,7 +6,7 @@ import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The block of a Submit or an Ack. SBE's flyweights find the buffer and check its type and bounds anew for each field, which
+ * The block of a Submit, an Ack or a FillReport. SBE's flyweights find the buffer and check its type and bounds anew for each field, which
  * was a sixth of a gateway's own time. Here that is done once, so each offset must be one of the schema's for that block.
  */
 final class FixedFields {

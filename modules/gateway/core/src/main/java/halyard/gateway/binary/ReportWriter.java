@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes what only a session's own firm may see. */
 final class ReportWriter {
+    private static final int BLOCK_AT = MessageHeaderEncoder.ENCODED_LENGTH;
     private static final int OPEN_ORDER_ROOM =
             OpenOrdersEncoder.OrdersEncoder.sbeBlockLength() + 1 + ClientId.MAX_TEXT_LENGTH;
 
@@ -49,7 +50,7 @@ final class ReportWriter {
     private final AckEncoder ack = new AckEncoder();
     private final EarlierEncoder earlier = new EarlierEncoder();
     private final OriginalEncoder original = new OriginalEncoder();
-    private final FillReportEncoder fill = new FillReportEncoder();
+
     private final RejectEncoder reject = new RejectEncoder();
     private final InvalidEncoder invalid = new InvalidEncoder();
     private final UnknownEncoder unknown = new UnknownEncoder();
@@ -57,13 +58,18 @@ final class ReportWriter {
     private final OpenOrdersEncoder openOrders = new OpenOrdersEncoder();
 
     private final ClientId noId = new ClientId();
-    private final FixedFields ackFields = new FixedFields();
+    private final FixedFields fields = new FixedFields();
     private final long ackHeader;
+    private final long fillHeader;
     private final int shardCount;
 
     ReportWriter(int shardCount) {
         this.shardCount = shardCount;
         ackHeader = ack.wrapAndApplyHeader(new UnsafeBuffer(new byte[Frames.ROOM]), 0, header)
+                .buffer()
+                .getLong(0);
+        fillHeader = new FillReportEncoder()
+                .wrapAndApplyHeader(ack.buffer(), 0, header)
                 .buffer()
                 .getLong(0);
     }
@@ -88,8 +94,7 @@ final class ReportWriter {
         Action action = event.action;
         Result result = event.result;
         beginAck(link, event, repeat ? 0 : event.reportNumber);
-        ackFields
-                .putLong(AckEncoder.orderIdEncodingOffset(), result.orderId)
+        fields.putLong(AckEncoder.orderIdEncodingOffset(), result.orderId)
                 .putLong(AckEncoder.openQuantityEncodingOffset(), result.openQuantity)
                 .putLong(AckEncoder.filledQuantityEncodingOffset(), result.filledQuantity)
                 .putInt(AckEncoder.accountEncodingOffset(), action.account)
@@ -155,24 +160,26 @@ final class ReportWriter {
 
     void fill(Link link, EventReader event, OwnFill own, boolean repeat) {
         MutableDirectBuffer frame = link.claim(Frames.ROOM);
-        fill.wrapAndApplyHeader(frame, 0, header)
-                .position(event.position)
-                .reportNumber(repeat ? 0 : own.reportNumber)
-                .sequence(event.result.sequence)
-                .timeMicros(event.timeMicros)
-                .orderId(own.orderId)
-                .price(event.fill.price)
-                .quantity(event.fill.quantity)
-                .openQuantity(own.openQuantity)
-                .epoch(event.epoch)
-                .account(own.account)
-                .instrument(event.action.instrument)
-                .fillIndex(own.index)
-                .side(Frames.side(own.side))
-                .maker(Frames.bool(own.maker))
-                .repeat(Frames.bool(repeat))
-                .shard(Sharding.shardOf(event.action.instrument, shardCount));
-        link.commit(Frames.putId(frame, fill.limit(), own.orderName));
+        frame.putLong(0, fillHeader);
+        fields.wrap(frame, BLOCK_AT, FillReportEncoder.BLOCK_LENGTH)
+                .putLong(FillReportEncoder.positionEncodingOffset(), event.position)
+                .putLong(FillReportEncoder.reportNumberEncodingOffset(), repeat ? 0 : own.reportNumber)
+                .putLong(FillReportEncoder.sequenceEncodingOffset(), event.result.sequence)
+                .putLong(FillReportEncoder.timeMicrosEncodingOffset(), event.timeMicros)
+                .putLong(FillReportEncoder.orderIdEncodingOffset(), own.orderId)
+                .putLong(FillReportEncoder.priceEncodingOffset(), event.fill.price)
+                .putLong(FillReportEncoder.quantityEncodingOffset(), event.fill.quantity)
+                .putLong(FillReportEncoder.openQuantityEncodingOffset(), own.openQuantity)
+                .putInt(FillReportEncoder.epochEncodingOffset(), event.epoch)
+                .putInt(FillReportEncoder.accountEncodingOffset(), own.account)
+                .putInt(FillReportEncoder.instrumentEncodingOffset(), event.action.instrument)
+                .putInt(FillReportEncoder.fillIndexEncodingOffset(), own.index)
+                .putCode(FillReportEncoder.sideEncodingOffset(), own.side.ordinal())
+                .putCode(FillReportEncoder.makerEncodingOffset(), own.maker ? 1 : 0)
+                .putCode(FillReportEncoder.repeatEncodingOffset(), repeat ? 1 : 0)
+                .putShort(
+                        FillReportEncoder.shardEncodingOffset(), Sharding.shardOf(event.action.instrument, shardCount));
+        link.commit(Frames.putId(frame, BLOCK_AT + FillReportEncoder.BLOCK_LENGTH, own.orderName));
     }
 
     void reject(Link link, long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
@@ -265,8 +272,7 @@ final class ReportWriter {
     private AckEncoder beginAck(Link link, EventReader event, long reportNumber) {
         MutableDirectBuffer frame = link.claim(Frames.ROOM);
         frame.putLong(0, ackHeader);
-        ackFields
-                .wrap(frame, MessageHeaderEncoder.ENCODED_LENGTH, AckEncoder.BLOCK_LENGTH)
+        fields.wrap(frame, BLOCK_AT, AckEncoder.BLOCK_LENGTH)
                 .putLong(AckEncoder.positionEncodingOffset(), event.position)
                 .putLong(AckEncoder.reportNumberEncodingOffset(), reportNumber)
                 .putLong(AckEncoder.sequenceEncodingOffset(), event.result.sequence)
@@ -275,7 +281,7 @@ final class ReportWriter {
                 .putCode(AckEncoder.originEncodingOffset(), Origin.HOLDER.ordinal())
                 .putInt(AckEncoder.instrumentEncodingOffset(), event.action.instrument)
                 .putShort(AckEncoder.shardEncodingOffset(), Sharding.shardOf(event.action.instrument, shardCount));
-        return ack.wrap(frame, MessageHeaderEncoder.ENCODED_LENGTH);
+        return ack.wrap(frame, BLOCK_AT);
     }
 
     private void endAck(Link link, ClientId clientId, ClientId refId) {

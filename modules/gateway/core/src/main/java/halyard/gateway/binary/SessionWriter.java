@@ -53,6 +53,8 @@ final class SessionWriter {
     private @Nullable Encoded additions;
 
     private final Instruments instruments;
+    /** For a heartbeat, by shard. */
+    private final long[] positions;
 
     private record Encoded(List<Instrument> instruments, List<DirectBuffer> frames, long digest) {}
 
@@ -60,6 +62,7 @@ final class SessionWriter {
         this.loop = loop;
         this.venue = venue;
         this.site = site;
+        positions = new long[venue.shardCount()];
         this.instruments = instruments;
     }
 
@@ -106,7 +109,8 @@ final class SessionWriter {
     void heartbeat(Link link, Session session, GatewayCore core, long silenceNs) {
         int heard = 0;
         for (int shard = 0; shard < venue.shardCount(); shard++) {
-            heard += session.reports.position(shard) == Position.NONE ? 0 : 1;
+            positions[shard] = session.reports.position(shard);
+            heard += positions[shard] == Position.NONE ? 0 : 1;
         }
         int room = Frames.ROOM + heard * HeartbeatEncoder.ShardsEncoder.sbeBlockLength();
         var shards = heartbeat
@@ -115,10 +119,10 @@ final class SessionWriter {
                 .clockNs(loop.nanoTime())
                 .shardsCount(heard);
         for (int shard = 0; shard < venue.shardCount(); shard++) {
-            if (session.reports.position(shard) != Position.NONE) {
+            if (positions[shard] != Position.NONE) {
                 shards.next()
                         .shard(shard)
-                        .reportPosition(session.reports.position(shard))
+                        .reportPosition(positions[shard])
                         .reportNumber(session.reports.number(shard))
                         .feedPosition(session.feed.position(shard))
                         .reachable(Frames.bool(core.canReach(shard)))

@@ -1,5 +1,6 @@
 package halyard.gateway.reports;
 
+import halyard.gateway.base.BySession;
 import halyard.orders.SessionKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Audience {
     private static final List<Reader> NOBODY = List.of();
 
-    private final Int2ObjectHashMap<Reader> reportsBySession = new Int2ObjectHashMap<>();
+    private final BySession<Reader> reportsBySession = new BySession<>();
     private final Int2ObjectHashMap<List<Reader>> copiesByFirm = new Int2ObjectHashMap<>();
     private final List<Reader> venueCopies = new ArrayList<>();
     private final List<Reader> wholeFeeds = new ArrayList<>();
@@ -25,7 +26,8 @@ final class Audience {
                     .computeIfAbsent(reader.caller.firmId(), absent -> new ArrayList<>())
                     .add(reader);
         } else if (!reader.isFeed) {
-            reader.sibling = reportsBySession.put(reader.caller.key, reader);
+            reader.sibling = reportsOf(reader.caller.key);
+            reportsBySession.put(reader.caller.key, reader);
         } else if (reader.instruments == null) {
             wholeFeeds.add(reader);
         } else {
@@ -104,10 +106,8 @@ final class Audience {
                 return;
             }
         }
-        if (reader.sibling == null) {
-            reportsBySession.remove(session, reader);
-        } else {
-            reportsBySession.replace(session, reader, reader.sibling);
+        if (reader.equals(reportsOf(session))) {
+            reportsBySession.put(session, reader.sibling);
         }
     }
 
