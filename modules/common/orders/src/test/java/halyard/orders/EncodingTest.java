@@ -81,6 +81,44 @@ class EncodingTest {
         assertThat(in.hasMore()).isFalse();
     }
 
+    @Property
+    void aSequencedActionMayDifferOnlyInWhatAPrimarySets(
+            @ForAll @IntRange(min = 1, max = ClientId.MAX_TEXT_LENGTH) int idLength,
+            @ForAll ActionKind kind,
+            @ForAll boolean isNamed) {
+        var action = new Action();
+        action.kind = kind;
+        action.attemptTag = 7;
+        action.sender = isNamed ? 9 : Action.UNNAMED;
+        action.clientId.setText("x".repeat(idLength));
+        action.refId.setText("y");
+        UnsafeBuffer sent = encoded(action);
+        action.reservation = true;
+        action.tellsOwner = true;
+        action.isShared = isNamed;
+        int length = sent.capacity();
+
+        assertThat(Action.isSequencedAs(sent, 0, length, encoded(action), 0)).isTrue();
+        assertThat(Action.isSequencedAs(sent, 0, length, new UnsafeBuffer(sent, 0, length - 1), 0))
+                .isFalse();
+        for (int at = 0; at < length; at++) {
+            UnsafeBuffer other = encoded(action);
+            other.putByte(at, (byte) (other.getByte(at) ^ 1));
+            assertThat(Action.isSequencedAs(sent, 0, length, other, 0))
+                    .as("byte %d", at)
+                    .isFalse();
+        }
+        action.isShared = true;
+        assertThat(Action.isSequencedAs(sent, 0, length, encoded(action), 0)).isEqualTo(isNamed);
+    }
+
+    private static UnsafeBuffer encoded(Action action) {
+        var buffer = new ExpandableArrayBuffer();
+        var out = new ByteWriter().wrap(buffer, 0);
+        action.write(out);
+        return new UnsafeBuffer(Arrays.copyOf(buffer.byteArray(), out.offset()));
+    }
+
     private static byte[] plainly(List<Long> numbers) {
         var bytes = new ByteArrayOutputStream();
         for (long number : numbers) {

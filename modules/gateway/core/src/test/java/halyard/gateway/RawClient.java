@@ -51,6 +51,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,6 +65,8 @@ final class RawClient implements LinkHandler {
     final FakeLoop loop;
     /** Acks, fills, rejects, replies and the close. */
     final List<String> answers = new ArrayList<>();
+    /** The bytes of each ack and fill. */
+    final List<String> reportFrames = new ArrayList<>();
     /** Of the reports that were no repeats. */
     final List<Long> reportNumbers = new ArrayList<>();
 
@@ -279,6 +282,11 @@ final class RawClient implements LinkHandler {
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
         blockLengths.put(in.wrap(frame, 0).templateId(), in.blockLength());
+        if (in.templateId() == AckDecoder.TEMPLATE_ID || in.templateId() == FillReportDecoder.TEMPLATE_ID) {
+            var bytes = new byte[length];
+            frame.getBytes(0, bytes);
+            reportFrames.add(HexFormat.of().formatHex(bytes));
+        }
         switch (in.templateId()) {
             case ListingDecoder.TEMPLATE_ID -> {
                 var part = new byte[length];

@@ -68,6 +68,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,6 +87,14 @@ final class ScriptedReplica implements Duty {
     private static final int PAGE_BYTES = 16 << 10;
     private static final int ORDERS_PER_PAGE = 600;
 
+    /** An attempt as it came. Its content is all that its sender said, but for its time and the mark of a resubmission. */
+    record Entry(long number, String content) {
+        boolean isFromRing() {
+            return number >= 1L << 62;
+        }
+    }
+
+    final List<Entry> entries = new ArrayList<>();
     final Site site;
     final FakeLoop loop;
     /** Each attempt that came, as its client ID and epoch. */
@@ -374,10 +383,22 @@ final class ScriptedReplica implements Duty {
 
         private void take(SubmitsDecoder submits) {
             var entry = new SubmitEntry();
-            for (ByteReader entries = bytesAt(submits.buffer(), submits.limit()); entries.hasMore(); ) {
+            for (ByteReader bytes = bytesAt(submits.buffer(), submits.limit()); bytes.hasMore(); ) {
                 var action = new Action();
-                entry.read(entries);
-                action.read(entries);
+                entry.read(bytes);
+                int start = bytes.offset();
+                action.read(bytes);
+                var encoded = new byte[bytes.offset() - start];
+                submits.buffer().getBytes(start, encoded);
+                entries.add(new Entry(
+                        entry.attempt,
+                        "%s %d %d %b %b"
+                                .formatted(
+                                        HexFormat.of().formatHex(encoded),
+                                        entry.generation,
+                                        entry.graceMs,
+                                        entry.keepsGuard,
+                                        entry.followsMassCancel)));
                 taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
                 submit(entry.attempt, submits.epoch(), action);
             }
