@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Packer {
     /** So many parcels past the shipper's place need no budget. */
-    private static final int LEAST_AHEAD = 8;
+    private static final int LEAST_AHEAD = 16;
 
     /** The batches between two offsets. */
     record Packed(long start, long end, byte[] zstd) {}
@@ -23,7 +23,7 @@ final class Packer {
     private final SharedBudget.Part budget;
     private final Bookmark next;
     private final TreeMap<Long, Packed> ready = new TreeMap<>();
-    /** All from here to the bookmark is ready, or with the worker. */
+    /** All from here to the bookmark is ready, or with a worker. */
     private long start;
 
     private int restarts;
@@ -42,7 +42,7 @@ final class Packer {
         aimAt(canFill ? peersFinal : Long.MAX_VALUE);
         dropBefore(peersFinal);
         if (isAway && canFill && journal.knownFinal() - peersFinal > self.farBehindBytes) {
-            packBefore(journal.knownFinal() - parcels.maxContents(), 0, Parcels.THOROUGH);
+            packBefore(journal.knownFinal() - parcels.maxContents(), 0);
         }
     }
 
@@ -50,7 +50,7 @@ final class Packer {
     void supply(long peersFinal, long sentUpTo, long end) {
         aimAt(sentUpTo);
         dropBefore(budget.free() > 0 ? Math.min(peersFinal, sentUpTo) : sentUpTo);
-        packBefore(end, sentUpTo + (long) LEAST_AHEAD * parcels.maxContents(), Parcels.QUICK);
+        packBefore(end, sentUpTo + (long) LEAST_AHEAD * parcels.maxContents());
     }
 
     /** Null while the batch at the offset is not packed yet. */
@@ -77,7 +77,7 @@ final class Packer {
         }
     }
 
-    private void packBefore(long end, long unbudgetedEnd, int level) {
+    private void packBefore(long end, long unbudgetedEnd) {
         while (next.offset() < end
                 && (next.offset() < unbudgetedEnd || budget.free() > 0)
                 && parcels.isFree()
@@ -86,7 +86,7 @@ final class Packer {
             int length = next.copyInto(parcels.contents(), Shipper.HEADER_LENGTH, journal.knownFinal());
             long to = next.offset();
             int restartsThen = restarts;
-            parcels.pack(Shipper.HEADER_LENGTH, length, level, zstd -> {
+            parcels.pack(Shipper.HEADER_LENGTH, length, zstd -> {
                 if (restarts == restartsThen) {
                     ready.put(from, new Packed(from, to, zstd));
                     budget.add(zstd.length);

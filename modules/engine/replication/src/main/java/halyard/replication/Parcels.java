@@ -11,30 +11,35 @@ import halyard.runtime.Link;
 import halyard.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Packs frames for the {@link Lanes} and unpacks them, on a worker. Results come in the order of the calls. */
+/** Packs frames for the {@link Lanes} and unpacks them, on workers. Results come in the order of the calls. */
 final class Parcels {
-    /** Within 5% of the other level's size on a journal, and much faster. */
-    static final int QUICK = -1;
+    /** Within 5% of the default level's size on a journal, at nearly three times its speed. */
+    private static final int LEVEL = -1;
 
-    static final int THOROUGH = 1;
-
-    /** Enough that the worker never waits for the loop. */
-    private static final int JOBS = 4;
+    /** Enough that a worker never waits for the loop. */
+    private static final int JOBS_A_WORKER = 4;
 
     private static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
     private static final int HEADER_LENGTH = BODY + ParcelEncoder.BLOCK_LENGTH + ParcelEncoder.zstdHeaderLength();
 
+    private record Hand(Worker worker, byte[] scratch) {}
+
     private static final class Job {
+        final Hand hand;
         final byte[] plain;
         byte[] packed = {};
         int length;
+        boolean isDone;
+        Runnable then = () -> {};
 
-        Job(int maxContents) {
+        Job(Hand hand, int maxContents) {
+            this.hand = hand;
             plain = new byte[maxContents];
         }
     }
@@ -42,18 +47,19 @@ final class Parcels {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final ParcelEncoder parcel = new ParcelEncoder();
     private final ArrayDeque<Job> spare = new ArrayDeque<>();
-    private final Worker worker;
+    private final ArrayDeque<Job> underWay = new ArrayDeque<>();
     private final int maxContents;
-    /** The worker's own. */
-    private final byte[] scratch;
+    private final int maxPacked;
 
     /** Loads the native library too, which must not wait for a takeover. */
-    Parcels(Worker worker, int maxContents) {
-        this.worker = worker;
+    Parcels(List<Worker> workers, int maxContents) {
         this.maxContents = maxContents;
-        scratch = new byte[(int) Zstd.compressBound(maxContents)];
-        while (spare.size() < JOBS) {
-            spare.add(new Job(maxContents));
+        maxPacked = (int) Zstd.compressBound(maxContents);
+        List<Hand> hands = workers.stream()
+                .map(worker -> new Hand(worker, new byte[maxPacked]))
+                .toList();
+        for (int round = 0; round < JOBS_A_WORKER; round++) {
+            hands.forEach(hand -> spare.add(new Job(hand, maxContents)));
         }
     }
 
@@ -62,7 +68,7 @@ final class Parcels {
     }
 
     int maxLength() {
-        return HEADER_LENGTH + (int) Zstd.compressBound(Shipper.HEADER_LENGTH) + scratch.length;
+        return HEADER_LENGTH + (int) Zstd.compressBound(Shipper.HEADER_LENGTH) + maxPacked;
     }
 
     /** Whether it can take another job now. */
@@ -75,29 +81,28 @@ final class Parcels {
         return new UnsafeBuffer(spare.element().plain);
     }
 
-    void pack(int from, int to, int level, Consumer<byte[]> then) {
+    void pack(int from, int to, Consumer<byte[]> then) {
         Job job = spare.remove();
-        worker.run(
-                () -> job.packed = Arrays.copyOf(scratch, (int)
-                        Zstd.compressByteArray(scratch, 0, scratch.length, job.plain, from, to - from, level)),
-                () -> {
-                    spare.add(job);
-                    then.accept(job.packed);
-                });
+        byte[] scratch = job.hand.scratch;
+        Runnable task = () -> {
+            long length = Zstd.compressByteArray(scratch, 0, scratch.length, job.plain, from, to - from, LEVEL);
+            job.packed = Arrays.copyOf(scratch, (int) length);
+        };
+        begin(job, task, () -> then.accept(job.packed));
     }
 
     /** For a frame's few first bytes, which are known only when it is sent. Two zstd frames in a row unpack as one. */
     static byte[] packHead(byte[] head) {
-        return Zstd.compress(head, QUICK);
+        return Zstd.compress(head, LEVEL);
     }
 
     /** The result is valid only in the call, and is empty if the bytes were damaged. */
     void unpack(byte[] bytes, Consumer<DirectBuffer> then) {
         Job job = spare.remove();
-        worker.run(() -> job.length = unpackInto(job.plain, bytes), () -> {
-            then.accept(new UnsafeBuffer(job.plain, 0, job.length));
-            spare.add(job);
-        });
+        begin(
+                job,
+                () -> job.length = unpackInto(job.plain, bytes),
+                () -> then.accept(new UnsafeBuffer(job.plain, 0, job.length)));
     }
 
     void send(Link on, long sequence, byte[] head, byte[] rest) {
@@ -121,6 +126,20 @@ final class Parcels {
         byte[] bytes = new byte[parcel.capacity() - HEADER_LENGTH];
         parcel.getBytes(HEADER_LENGTH, bytes);
         return bytes;
+    }
+
+    private void begin(Job job, Runnable task, Runnable then) {
+        job.isDone = false;
+        job.then = then;
+        underWay.add(job);
+        job.hand.worker.run(task, () -> {
+            job.isDone = true;
+            while (!underWay.isEmpty() && underWay.element().isDone) {
+                Job oldest = underWay.remove();
+                oldest.then.run();
+                spare.add(oldest);
+            }
+        });
     }
 
     private static int unpackInto(byte[] plain, byte[] bytes) {

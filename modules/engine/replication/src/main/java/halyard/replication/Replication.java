@@ -17,6 +17,7 @@ import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.KeeperHelloDecoder;
 import halyard.venue.Geography;
 import halyard.venue.Venue;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,10 @@ public final class Replication {
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
 
         errands = new Errands(backing);
-        var parcels = new Parcels(loop.promptWorker("parcels"), Shipper.maxParcelContents(self));
+        // One worker unpacks more slowly than a good disk writes.
+        var parcels = new Parcels(
+                List.of(loop.promptWorker("parcels-0"), loop.promptWorker("parcels-1")),
+                Shipper.maxParcelContents(self));
         outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership, pledges, parcels, backlogs);
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);

@@ -32,8 +32,9 @@ final class LaneOrderTest {
         then.run();
     };
 
-    private final Parcels parcels = new Parcels(AT_ONCE, FRAME_LENGTH);
+    private final Parcels parcels = new Parcels(List.of(AT_ONCE), FRAME_LENGTH);
     private final ArrayDeque<Runnable> unpacking = new ArrayDeque<>();
+    private final Worker later = (task, then) -> unpacking.add(() -> AT_ONCE.run(task, then));
     private long room = Long.MAX_VALUE;
     private final List<Wire> wires =
             Stream.generate(Wire::new).limit(Lanes.COUNT + 1).toList();
@@ -41,7 +42,7 @@ final class LaneOrderTest {
     private final Lanes lanes = new Lanes();
     private final List<Integer> read = new ArrayList<>();
     private final LaneOrder order = new LaneOrder(
-            new Parcels((task, then) -> unpacking.add(() -> AT_ONCE.run(task, then)), FRAME_LENGTH),
+            new Parcels(List.of(later, later), FRAME_LENGTH),
             () -> room,
             Runnable::run,
             frame -> read.add(frame.getInt(FRAME_LENGTH - Integer.BYTES)));
@@ -63,7 +64,7 @@ final class LaneOrderTest {
             if (!wires.get(lane).frames.isEmpty()) {
                 order.onFrame(lane, wires.get(lane).frames.remove(), 0);
             } else if (!unpacking.isEmpty()) {
-                unpacking.remove().run();
+                (random.nextBoolean() ? unpacking.removeFirst() : unpacking.removeLast()).run();
             }
         }
         finishUnpacking();
@@ -153,7 +154,7 @@ final class LaneOrderTest {
         frame.putInt(FRAME_LENGTH - Integer.BYTES, number);
         if (byLane) {
             assertThat(lanes.findFree()).isTrue();
-            parcels.pack(0, FRAME_LENGTH, Parcels.QUICK, packed -> lanes.send(parcels, new byte[0], packed, 0));
+            parcels.pack(0, FRAME_LENGTH, packed -> lanes.send(parcels, new byte[0], packed, 0));
         } else {
             link.commit(FRAME_LENGTH);
         }
