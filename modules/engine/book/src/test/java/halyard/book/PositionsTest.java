@@ -48,6 +48,15 @@ class PositionsTest {
     }
 
     @Test
+    void theStateHashCoversTheLatestTrade() {
+        buy(ACCOUNT, 1, 70);
+        long hash = market.books.stateHash();
+        reload();
+
+        assertThat(market.books.stateHash()).isEqualTo(hash);
+    }
+
+    @Test
     void beforeTheLevelItDoesNot() {
         market.books.rules().setFeatureLevel(FeatureLevel.COUNTED_POSITIONS - 1);
         buy(ACCOUNT, 1, 1000);

@@ -221,6 +221,9 @@ final class IdIndex {
     }
 
     boolean readAction(int account, int instrument, ClientId id, StoredAction out) {
+        if (readRecentAction(account, instrument, id, out)) {
+            return true;
+        }
         Findings findings = find(account, instrument, id);
         if (findings == null) {
             return false;

@@ -27,14 +27,20 @@ public final class Census {
         publish(state);
     }
 
+    /** It runs after every batch, and each volatile store waits for the cache. So it stores only what has changed. */
     public void publish(MatchedState state) {
-        byFirm = state.books.firmOrderCounts();
-        weights = state.books.weights();
-        sessions = state.books.sessionRows();
+        if (!state.books.weights().equals(weights)) {
+            byFirm = state.books.firmOrderCounts();
+            sessions = state.books.sessionRows();
+            weights = state.books.weights();
+        }
         openOrders = state.books.openOrderCount();
-        barsOrders = state.books.rules().definitions().cuts().barring() != null;
-        epoch = state.journalEpoch;
-        featureLevel = state.featureLevel();
+        boolean bars = state.books.rules().definitions().cuts().barring() != null;
+        if (bars != barsOrders || epoch != state.journalEpoch || featureLevel != state.featureLevel()) {
+            barsOrders = bars;
+            epoch = state.journalEpoch;
+            featureLevel = state.featureLevel();
+        }
         offset = state.journalOffset;
     }
 

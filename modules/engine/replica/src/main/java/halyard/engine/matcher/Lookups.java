@@ -192,16 +192,16 @@ final class Lookups {
             }
             return reject(question, RejectCause.OVERLOAD);
         }
-        Replies replies = repliesByLink.apply(question.link);
-        if (question.ticket == Question.NO_TICKET && replies == null) {
-            return end(question);
-        }
-        // Nearly all of a storm's repeats end here.
-        if (replies != null
-                && !replies.isBackedUp()
-                && history.readRecentAction(action.account, action.instrument, action.clientId, stored)) {
-            releaseTicket(question);
-            return sendStored(question, replies);
+        if (question.ticket == Question.NO_TICKET) {
+            Replies replies = repliesByLink.apply(question.link);
+            if (replies == null) {
+                return end(question);
+            }
+            // Nearly all of a storm's repeats end here.
+            if (!replies.isBackedUp()
+                    && history.readRecentAction(action.account, action.instrument, action.clientId, stored)) {
+                return sendStored(question, replies);
+            }
         }
         IdState own = history.lookUp(action.account, action.instrument, action.clientId);
         question.own = own;
