@@ -80,12 +80,6 @@ public final class ClientId {
         return word0 == 0;
     }
 
-    /** The prefix is no UUID's, and begins with a letter, which is packed as itself. So nearly all other IDs need no unpacking. */
-    public boolean startsWith(String prefix) {
-        return (byte) (word0 >>> Byte.SIZE) == prefix.charAt(0)
-                && !isUuid()
-                && toString().startsWith(prefix);
-    }
 
     /** If so, its 16 bytes follow the first packed byte. */
     public boolean isUuid() {

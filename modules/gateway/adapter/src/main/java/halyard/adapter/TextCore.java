@@ -42,7 +42,7 @@ public final class TextCore implements Duty {
      * @param isHurried for a logon whose grace period may be running out, which waits for no shard that is late
      */
     public boolean isGatewayStarting(boolean isHurried) {
-        return (startingCores.get() > 0 || !waiting.isEmpty()) && !(isHurried && core.hasHeardPromptShards());
+        return (startingCores.get() > 0 || !waiting.isEmpty()) && !(isHurried && core.directory.hasHeardPromptShards());
     }
 
     /** Runs a task once that is over. The caller bounds how many wait. */
@@ -73,7 +73,7 @@ public final class TextCore implements Duty {
             hasHeardAShard = true;
             limitNs = core.awakeNs() + DirectoryCopies.PATIENCE_NS;
         }
-        if (!hasStarted && ((core.awakeNs() > limitNs && !core.hasJustPaused()) || core.knowsAllListings())) {
+        if (!hasStarted && ((core.awakeNs() > limitNs && !core.directory.hasJustPaused()) || core.directory.knowsAllListings())) {
             hasStarted = true;
             startingCores.decrementAndGet();
         }

@@ -23,11 +23,6 @@ public final class Gateway implements Duty {
         server.listen(node.address());
     }
 
-    /** See {@link GatewayCore#update}. */
-    public void update(Venue venue) {
-        core.update(venue);
-        server.update(venue);
-    }
 
     @Override
     public long work(long nowNs) {

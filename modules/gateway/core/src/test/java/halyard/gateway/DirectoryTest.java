@@ -92,14 +92,14 @@ class DirectoryTest {
     @Test
     void justAfterAPauseItCallsNoInstrumentUnlisted() {
         FakeLoop loop = Objects.requireNonNull(venue.lastCoreLoop);
-        assertThat(core.mayBeListed(77)).isFalse();
+        assertThat(core.directory.mayBeListed(77)).isFalse();
         loop.pause();
         venue.run(1000);
-        assertThat(core.mayBeListed(77)).isTrue();
+        assertThat(core.directory.mayBeListed(77)).isTrue();
 
         loop.resume();
         venue.run(300);
-        assertThat(core.mayBeListed(77)).isFalse();
+        assertThat(core.directory.mayBeListed(77)).isFalse();
     }
 
     @Test

@@ -33,10 +33,10 @@ class LaggingSourceTest {
         venue.run(50);
         assertThat(core.canReach(0)).isTrue();
         assertThat(core.instruments().all()).hasSize(4);
-        assertThat(core.knowsAllListings()).isFalse();
+        assertThat(core.directory.knowsAllListings()).isFalse();
 
         venue.run(1000);
-        assertThat(core.knowsAllListings()).isTrue();
+        assertThat(core.directory.knowsAllListings()).isTrue();
         assertThat(core.instruments().all()).hasSize(5);
     }
 

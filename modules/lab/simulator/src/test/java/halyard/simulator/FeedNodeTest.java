@@ -53,7 +53,7 @@ final class FeedNodeTest {
         first.subscribe(List.of());
 
         assertThat(log).noneMatch(line -> line.contains("needs the credentials"));
-        assertThat(first.worker.mayBeListed(9999)).isFalse();
+        assertThat(first.worker.directory.mayBeListed(9999)).isFalse();
     }
 
     @Test

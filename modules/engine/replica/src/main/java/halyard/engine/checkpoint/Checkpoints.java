@@ -36,9 +36,6 @@ public final class Checkpoints {
         return journalOffset;
     }
 
-    public long historyOffset() {
-        return historyOffset;
-    }
 
     /** Changes each time that a new checkpoint is in place. */
     public long installs() {

@@ -380,7 +380,7 @@ final class Connection extends EncodingClient implements LinkHandler, Requester 
             sender = session;
             session.nameProgram(logon.programName());
             session.tenure.begin(logon.claim());
-            if (logon.listingDigest() == 0 && moved == null && !port.core.hasListingsToTell()) {
+            if (logon.listingDigest() == 0 && moved == null && !port.core.directory.hasListingsToTell()) {
                 session.start.awaitListings();
             }
             if (session.start.isHeld()) {

@@ -32,7 +32,7 @@ final class EarlyLogons {
 
     /** A session that trades is hurried, since its grace period may be running out. */
     boolean isTooEarly(boolean isHurried) {
-        return !(isHurried ? core.hasHeardPromptShards() : core.hasListingsToTell());
+        return !(isHurried ? core.directory.hasHeardPromptShards() : core.directory.hasListingsToTell());
     }
 
     /** If it returns true, it has taken the link, and a new connection is given the frame again later. */

@@ -113,8 +113,15 @@ public final class DirectoryCopies {
                 && shards.stream().allMatch(shard -> shard.isOpen() || (shard.replicas.primary() == null && hasWaited));
     }
 
-    /** Whether the shard has listed all that the directory gives it, and this gateway would have heard of more. */
-    public boolean knowsListingsOf(ShardRules shard) {
+    /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
+public boolean knowsAllListings() { return shards.stream().allMatch(this::knowsListingsOf); }
+
+public List<Integer> shardsOfUnknownListings() { return shards.stream().filter(shard -> !knowsListingsOf(shard)).map(shard -> shard.index).toList(); }
+
+public boolean isDelisted(int instrument) { return shards.withInstrument(instrument).definitions.isDelisted(instrument); }
+
+/** Whether the shard has listed all that the directory gives it, and this gateway would have heard of more. */
+    private boolean knowsListingsOf(ShardRules shard) {
         return shard.areCurrent()
                 && !hasJustPaused()
                 && shard.isOpen()
@@ -129,7 +136,7 @@ public final class DirectoryCopies {
                         && !knowsListingsOf(shards.withInstrument(instrument)));
     }
 
-    /** Also true if the firm may have been given it while this gateway was out of touch. */
+    /** Whether the account is the firm's, or may be for all that a cut-off gateway knows. Only the first lets it act. */
     public boolean mayBeOf(Firm firm, int account) {
         if (firm.owns(account)) {
             return true;
@@ -161,7 +168,8 @@ public final class DirectoryCopies {
         }
     }
 
-    private boolean hasJustPaused() {
+    /** Whether news may have piled up unread, so that it trusts no listing for the moment. */
+public boolean hasJustPaused() {
         return context.clock().hasJustPaused(context.loop().nanoTime());
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lookups {
 
-    private record Asked(Attempt attempt, Lookup listener, ReplicaLink link, int generation) {}
+    private record Asked(Attempt attempt, Lookup listener, ReplicaLink link, int reconnects) {}
 
     private final Context context;
     private final Replicas replicas;
@@ -83,7 +83,7 @@ final class Lookups {
     }
 
     private boolean failsNow(Asked waiting) {
-        boolean lost = waiting.link.generation != waiting.generation || !waiting.link.isServing();
+        boolean lost = waiting.link.reconnects != waiting.reconnects || !waiting.link.isServing();
         boolean late = context.clock().busyNs() > waiting.attempt.answerByNs;
         if (lost || late) {
             askedByFirm.decrementAndGet(firmOf(waiting.attempt));
@@ -113,7 +113,7 @@ final class Lookups {
         }
         attempt.number = --lastNumber;
         askedByFirm.incrementAndGet(firmOf(attempt));
-        asked.put(attempt.number, new Asked(attempt, listener, link, link.generation));
+        asked.put(attempt.number, new Asked(attempt, listener, link, link.reconnects));
         link.requests.submit(attempt, context.loop().nanoTime());
         return true;
     }

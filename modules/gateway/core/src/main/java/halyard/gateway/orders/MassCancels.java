@@ -45,7 +45,7 @@ final class MassCancels {
         @Nullable
         ReplicaLink link;
 
-        int generation;
+        int reconnects;
         int epoch;
         long notBeforeNs;
 
@@ -229,7 +229,7 @@ final class MassCancels {
         ReplicaLink to = primary != null ? primary : part.number == 0 ? replicas.source() : null;
         int epoch = primary != null ? primary.epoch : Attempt.LOOKUP;
         if (to == null
-                || (to.equals(part.link) && to.generation == part.generation && epoch == part.epoch)
+                || (to.equals(part.link) && to.reconnects == part.reconnects && epoch == part.epoch)
                 || context.clock().nowNs() < part.notBeforeNs
                 || to.requests.backlog() > 2L * context.settings().replicaBacklogBytes()
                 || (primary != null && !part.sender().hasAccountsKnownTo(rules))
@@ -244,7 +244,7 @@ final class MassCancels {
         sent.remove(part.number);
         part.number = ++lastNumber;
         part.link = to;
-        part.generation = to.generation;
+        part.reconnects = to.reconnects;
         part.epoch = epoch;
         part.count(primary != null ? 1 : 0);
         sent.put(part.number, part);
@@ -269,7 +269,7 @@ final class MassCancels {
         ReplicaLink primary = replicas.primary();
         return primary != null
                 && primary.equals(part.link)
-                && primary.generation == part.generation
+                && primary.reconnects == part.reconnects
                 && primary.epoch == part.epoch;
     }
 

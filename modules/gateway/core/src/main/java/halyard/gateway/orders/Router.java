@@ -40,11 +40,11 @@ final class Router {
     private final Lane.Exit<Attempt> shedOrder = this::shedOrder;
 
     private int newestEpoch;
-    private int primaryGeneration;
+    private int primaryReconnects;
     private boolean hadPrimary;
     private @Nullable ReplicaLink lastPrimary;
     private @Nullable ReplicaLink lastIndex;
-    private int lastIndexGeneration;
+    private int lastIndexReconnects;
 
     Router(Context context, ShardRules rules, Dispatch dispatch, QuoteDates quoteDates) {
         this.context = context;
@@ -165,10 +165,10 @@ final class Router {
             handover.onPassingPossible();
         }
         hadPrimary = true;
-        if (primary.epoch > newestEpoch || primary.generation != primaryGeneration) {
+        if (primary.epoch > newestEpoch || primary.reconnects != primaryReconnects) {
             int liveEpoch = primary.epoch > newestEpoch ? primary.epoch : primary.epoch + 1;
             newestEpoch = Math.max(newestEpoch, primary.epoch);
-            primaryGeneration = primary.generation;
+            primaryReconnects = primary.reconnects;
             resendCancelsSentBefore(liveEpoch, primary);
         }
         if (handover.isCompletedBy(primary)) {
@@ -206,14 +206,14 @@ final class Router {
     /** A replica that resubmissions were looked up in may have been left because it answers nothing. */
     private void repeatLostLookups() {
         ReplicaLink index = replicas.index();
-        // A link that ends is no longer the primary's, so that needs no generation.
+        // A link that ends is no longer the primary's, so that needs no count of reconnects.
         boolean lostPrimary = lastPrimary != null && !lastPrimary.equals(replicas.primary());
         lastPrimary = replicas.primary();
-        if (index == null || (!lostPrimary && index.equals(lastIndex) && index.generation == lastIndexGeneration)) {
+        if (index == null || (!lostPrimary && index.equals(lastIndex) && index.reconnects == lastIndexReconnects)) {
             return;
         }
         lastIndex = index;
-        lastIndexGeneration = index.generation;
+        lastIndexReconnects = index.reconnects;
         for (Attempt attempt : attempts.inTurn()) {
             if (attempt.state == Attempt.State.LOOKING_UP) {
                 rejects.turnAway(attempt, attempt.lookupCause);

@@ -182,7 +182,7 @@ public final class Queries {
             if (!tryToAsk(query) && busyNs() > query.answerByNs) {
                 query.onFailed(RejectCause.OVERLOAD);
             }
-        } else if (replica.generation != query.replicaGeneration || !query.canBeAnsweredBy(replica)) {
+        } else if (replica.reconnects != query.replicaReconnects || !query.canBeAnsweredBy(replica)) {
             endView(query);
             query.onFailed(RejectCause.UNREACHABLE);
         } else if (query.state == Query.State.PAUSED) {
@@ -211,7 +211,7 @@ public final class Queries {
         }
         query.id = ++lastId;
         query.replica = source;
-        query.replicaGeneration = source.generation;
+        query.replicaReconnects = source.reconnects;
         asked.put(query.id, query);
         awaitAnswer(query);
         query.ask(source.requests, query.id);

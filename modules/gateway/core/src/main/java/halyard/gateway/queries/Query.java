@@ -51,7 +51,7 @@ public abstract class Query {
     @Nullable
     public ReplicaLink replica;
 
-    int replicaGeneration;
+    int replicaReconnects;
 
     private final @Nullable Caller caller;
 

@@ -3,7 +3,6 @@ package halyard.gateway.session;
 import halyard.events.EventReader;
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.ByShard;
-import halyard.gateway.base.Caller;
 import halyard.gateway.base.Chores;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.CoreLimits;
@@ -48,12 +47,13 @@ import org.jspecify.annotations.Nullable;
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
 public final class GatewayCore implements Duty {
 
-    private static final String INTERNAL_ERROR = "the gateway had an internal error; log on again with the cursors";
 
     public final Context context;
     public final Shard[] shards;
     public final FeedRounds feeds;
-    private final Presence presence;
+public final DirectoryCopies directory;
+    private final OpenSessions sessions;
+private final Presence presence;
     private final HeldStarts heldStarts;
     private final CoreOrders orders;
     private final SessionTicks ticks;
@@ -61,23 +61,16 @@ public final class GatewayCore implements Duty {
     private final KeyLeaseRenewals keyLease;
     private final CoreParts parts;
     private final Shard.Listener news = new ShardNews();
-    private final DirectoryCopies directory;
     private final CoreLinks links;
     private final Chores chores;
     private final Duty turn;
 
     private final Logins logins;
     private final Instruments instruments;
-    private final NamedSessions named = new NamedSessions();
-    private final Set<Session> openSessions = new LinkedHashSet<>();
     private final Waitlist<NumberClaim> claims = new Waitlist<>(NumberClaim::work);
 
-    private final ArrayDeque<Session> failed = new ArrayDeque<>();
     private @Nullable TripCarrier trips;
-    private @Nullable RuntimeException damage;
 
-    /** The {@link Logins#version} that all sessions have been held against. */
-    private int reviewedLogins;
 
     /** A core by itself, with links of its own. */
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
@@ -93,7 +86,7 @@ public final class GatewayCore implements Duty {
         links = new CoreLinks(context, uplink, this::restart);
         turn = links.around(this::takeTurnOrRestart);
         chores = newChores(venue.shardCount());
-        ticks = new SessionTicks(clock);
+        sessions = new OpenSessions(context, logins); ticks = new SessionTicks(clock);
         feeds = new FeedRounds(loop);
         orders = new CoreOrders(context);
         heldStarts = new HeldStarts(context);
@@ -162,33 +155,10 @@ public final class GatewayCore implements Duty {
         return instruments;
     }
 
-    /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
-    public boolean knowsAllListings() {
-        return directory.shards.stream().allMatch(directory::knowsListingsOf);
-    }
 
-    /** Whether news may have piled up unread, so that it trusts no listing for the moment. */
-    public boolean hasJustPaused() {
-        return context.clock().hasJustPaused(context.loop().nanoTime());
-    }
 
-    /** The shards for which {@link #knowsAllListings} is false. */
-    public List<Integer> shardsOfUnknownListings() {
-        return Arrays.stream(shards)
-                .filter(shard -> !directory.knowsListingsOf(shard.rules))
-                .map(shard -> shard.index)
-                .toList();
-    }
 
-    /** Whether a client that is told {@link #instruments} now would miss none but those of a shard that is away. */
-    public boolean hasListingsToTell() {
-        return directory.hasListingsToTell();
-    }
 
-    /** See {@link DirectoryCopies#hasHeardPromptShards}. */
-    public boolean hasHeardPromptShards() {
-        return directory.hasHeardPromptShards();
-    }
 
     /** What a shard's journal defines, as far as this core has heard. For reading only. */
     public Definitions definitionsOf(int shard) {
@@ -218,7 +188,7 @@ public final class GatewayCore implements Duty {
      * @param cursors must have passed {@link Cursor#problem}
      */
     public Session open(Login login, int number, List<Cursor> cursors, Client client) {
-        Session session = add(login, number, cursors, client);
+        Session session = sessions.open(parts, login, number, cursors, client); chores.hurry();
         if (SessionKey.mayBeGivenToAName(number)) {
             claims.add(session.claimNumber(List.copyOf(cursors)));
             context.loop().wake();
@@ -230,24 +200,11 @@ public final class GatewayCore implements Duty {
 
     /** The same, for an adapter that has made any {@linkplain NumberOwner claim} that the number needs. */
     public Session openClaimed(Login login, int number, Client client) {
-        Session session = add(login, number, List.of(), client);
+        Session session = sessions.open(parts, login, number, List.of(), client); chores.hurry();
         session.reports.start(List.of());
         return session;
     }
 
-    private Session add(Login login, int number, List<Cursor> cursors, Client client) {
-        int key = SessionKey.of(login.firm().id(), number);
-        var guarded = new GuardedClient(client);
-        var session = new Session(parts, login, key, cursors, guarded, this::onClosed);
-        guarded.tellFailuresTo(failure -> onClientFailed(session, failure));
-        if (number != 0) {
-            named.add(session);
-        }
-        context.limits().onSessionOpened(session.firmId());
-        openSessions.add(session);
-        chores.hurry();
-        return session;
-    }
 
     /** A clock for timeouts. It leaves out the pauses of this gateway. */
     public long awakeNs() {
@@ -291,19 +248,14 @@ public final class GatewayCore implements Duty {
 
     /** Of all protocols. */
     public int sessionCount() {
-        return openSessions.size();
+        return sessions.count();
     }
 
     private long takeTurnOrRestart(long nowNs) {
         try {
             links.send(); // The orders just read need not wait for any chore.
             long dueNs = takeTurn(nowNs);
-            if (damage != null) {
-                throw damage;
-            }
-            while (!failed.isEmpty()) {
-                failed.remove().end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
-            }
+            sessions.endFailed();
             links.send();
             return dueNs;
         } catch (RuntimeException failure) {
@@ -341,7 +293,7 @@ public final class GatewayCore implements Duty {
         heldStarts.work();
         claims.look();
         // For a core without sessions, a wake-up costs more than all that it then does.
-        return (openSessions.isEmpty() ? 2 : 1) * context.clock().tickNs();
+        return (sessions.count() == 0 ? 2 : 1) * context.clock().tickNs();
     }
 
     private long tendShard(int index) {
@@ -361,14 +313,7 @@ public final class GatewayCore implements Duty {
         return barriers.work();
     }
 
-    public boolean isListed(int instrument) {
-        return instruments.has(instrument);
-    }
 
-    /** See {@link DirectoryCopies#mayBeListed}. */
-    public boolean mayBeListed(int instrument) {
-        return directory.mayBeListed(instrument);
-    }
 
     /** What a client must do about each of its cursors that has seen past a cut. */
     public List<Rewind> rewindsOf(List<Cursor> cursors) {
@@ -377,65 +322,20 @@ public final class GatewayCore implements Duty {
                 .toList();
     }
 
-    /** Whether the account is the firm's, or may be for all that a cut-off gateway knows. Only the first lets it act. */
-    public boolean belongsTo(Firm firm, int account) {
-        return directory.mayBeOf(firm, account);
-    }
 
-    public boolean isDelisted(int instrument) {
-        return definitionsOf(shardOf(instrument).index).isDelisted(instrument);
-    }
 
     public Shard shardOf(int instrument) {
         return parts.shardOf(instrument);
     }
 
-    private void onClosed(Session session) {
-        named.remove(session);
-        openSessions.remove(session);
 
-        context.limits().onSessionClosed(session.firmId());
-    }
 
-    /** The core is in the middle of its work, so the session ends later in the turn. */
-    private void onClientFailed(Session session, RuntimeException failure) {
-        session.set(Caller.FAILED, true);
-        if (CoreFailures.passedThroughCore(failure)) {
-            damage = failure;
-        } else {
-            context.loop().survive("closes a connection", failure);
-        }
-        failed.add(session);
-    }
-
-    private void reviewSessions() {
-        if (reviewedLogins == logins.version()) {
-            return;
-        }
-        reviewedLogins = logins.version();
-        for (Shard shard : shards) {
-            shard.records.failUnsentWrites();
-        }
-        for (Session session : List.copyOf(openSessions)) {
-            Login now = session.isOpen() ? logins.renew(session.login) : session.login;
-            if (now == null) {
-                session.end(EndCause.REVOKED, "the session's key was revoked");
-            } else if (!now.equals(session.login)) {
-                session.end(EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
-            } else {
-                session.access.review(session::nextTurn);
-            }
-        }
-    }
+    private void reviewSessions() { if (sessions.takeChangeOfLogins()) { for (Shard shard : shards) { shard.records.failUnsentWrites(); } sessions.review(); } }
 
     /** Trusts nothing that the failure may have left half changed. A gateway stores nothing, so nothing is lost. */
     private void restart(RuntimeException failure) {
         context.loop().survive("ends its sessions and starts anew", failure);
-        List<Session> ended = List.copyOf(openSessions);
-        ended.forEach(Session::forsake);
-
-        openSessions.clear();
-        named.clear();
+        List<Session> ended = sessions.forsakeAll();
         claims.clear();
         orders.clear();
         feeds.clear();
@@ -443,9 +343,7 @@ public final class GatewayCore implements Duty {
         for (Shard shard : shards) {
             replace(shard);
         }
-        ended.forEach(session -> session.client.onEnded(EndCause.UNAVAILABLE, INTERNAL_ERROR));
-        failed.clear();
-        damage = null;
+        sessions.tellForsaken(ended);
     }
 
     private void announce(List<Instrument> listed) {
@@ -454,18 +352,14 @@ public final class GatewayCore implements Duty {
         if (context.isFirst()) {
             context.loop().log("lists " + first.symbol() + " as instrument " + first.id() + others);
         }
-        for (Session session : List.copyOf(openSessions)) {
-            if (session.isOpen()) {
-                session.client.onListed(listed);
-            }
-        }
+        sessions.forEach(session -> session.client.onListed(listed));
     }
 
     /** Clients log on again, so that one check of cursors serves them and those who were away alike. */
     private void startAfresh(Shard outdated, String cause) {
         outdated.log("starts afresh in era " + outdated.latestEra() + ", because " + cause + " it");
         String reason = cause + " shard " + outdated.index + "; log on again with the cursors";
-        List.copyOf(openSessions).forEach(session -> session.end(EndCause.OUTDATED, reason));
+        sessions.forEach(session -> session.end(EndCause.OUTDATED, reason));
         replace(outdated);
         directory.onNews();
     }
@@ -482,7 +376,7 @@ public final class GatewayCore implements Duty {
     private final class ShardNews implements Shard.Listener {
         @Override
         public boolean isConnected(int session) {
-            return named.has(session);
+            return sessions.named.has(session);
         }
 
         /** At once, since the events that follow may be on accounts that a session's login lacks. */
@@ -505,12 +399,12 @@ public final class GatewayCore implements Duty {
 
         @Override
         public void onSuccession(int shard, int session, long generation) {
-            List.copyOf(named.of(session)).forEach(connection -> connection.tenure.onSuccession(shard, generation));
+            List.copyOf(sessions.named.of(session)).forEach(connection -> connection.tenure.onSuccession(shard, generation));
         }
 
         @Override
         public void onHolder(int shard, int session, long generation) {
-            named.of(session).forEach(connection -> connection.tenure.onHolder(shard, generation));
+            sessions.named.of(session).forEach(connection -> connection.tenure.onHolder(shard, generation));
         }
     }
 }

@@ -60,7 +60,7 @@ public final class ShardLease {
     private final List<Member> refused = new ArrayList<>();
 
     private @Nullable ReplicaLink told;
-    private int toldGeneration;
+    private int toldReconnects;
     private int toldEpoch;
     private long renewalNs = Long.MIN_VALUE;
 
@@ -183,7 +183,7 @@ public final class ShardLease {
     }
 
     private boolean hasTold(ReplicaLink primary) {
-        return primary.equals(told) && primary.generation == toldGeneration && primary.epoch == toldEpoch;
+        return primary.equals(told) && primary.reconnects == toldReconnects && primary.epoch == toldEpoch;
     }
 
     private void markUntold(Member member) {
@@ -205,7 +205,7 @@ public final class ShardLease {
             }
             departures.tellAll(changes);
             told = primary;
-            toldGeneration = primary.generation;
+            toldReconnects = primary.reconnects;
             toldEpoch = primary.epoch;
         }
         for (Member member : untold) {

@@ -35,7 +35,7 @@ public final class ReplicaLink {
     /** It led its epoch, and has named a successor. */
     public boolean hasHandedOver;
     /** Counts the connections that have ended. What was asked on one is never answered on the next. */
-    public int generation;
+    public int reconnects;
 
     private final AwakeClock clock;
     private final IntSupplier followedEra;
@@ -102,7 +102,7 @@ public final class ReplicaLink {
 
     void onLost() {
         requests.close();
-        generation++;
+        reconnects++;
         filterVersion = 0;
         phase = Phase.RECOVERING;
         toldFingerprint = 0;

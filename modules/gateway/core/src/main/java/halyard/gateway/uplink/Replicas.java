@@ -71,10 +71,6 @@ public final class Replicas {
         return listener.era();
     }
 
-    /** See {@link ReplicaListener#streamPosition}. */
-    public long streamPosition() {
-        return listener.streamPosition();
-    }
 
     public SharedDefinitions definitions() {
         return core.uplink.definitions;
@@ -198,9 +194,6 @@ public final class Replicas {
         }
     }
 
-    public List<ReplicaLink> heard() {
-        return Arrays.stream(links).filter(ReplicaLink::isHeard).toList();
-    }
 
     /** This machine's time of day, corrected by the middle one of the replicas', or by the later of two. */
     public long correctedMicros(long ownMicros, long loopNs) {

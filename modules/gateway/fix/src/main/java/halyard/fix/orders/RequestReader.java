@@ -143,7 +143,7 @@ final class RequestReader {
     int readAccount(FIXMessage message) {
         long account = Fields.numberOrNegative(Fields.required(message, Tag.ACCOUNT));
         if (account > Integer.MAX_VALUE
-                || !context.core().belongsTo(context.login().firm(), (int) account)) {
+                || !context.core().directory.mayBeOf(context.login().firm(), (int) account)) {
             throw new Invalid(Invalid.UNKNOWN_ACCOUNT, "the account is not the firm's");
         }
         return (int) account;
@@ -155,7 +155,7 @@ final class RequestReader {
 
     Instrument instrumentOf(String symbol) {
         Instrument instrument = context.core().instruments().bySymbol(symbol);
-        if (instrument == null && !context.core().knowsAllListings()) {
+        if (instrument == null && !context.core().directory.knowsAllListings()) {
             throw new Invalid(Invalid.MAYBE_LISTED, "this gateway can't tell yet whether the symbol is listed");
         }
         if (instrument == null) {

@@ -66,7 +66,7 @@ public final class SecurityLists {
         } else if (interest == Interest.NO_MORE) {
             subscription = null;
             sendEmpty(id, VALID);
-        } else if (one == null && !context.core().knowsAllListings()) {
+        } else if (one == null && !context.core().directory.knowsAllListings()) {
             refusals.retryQuery(number, MsgType.SECURITY_LIST_REQUEST, id, RejectCause.UNREACHABLE, null);
         } else if (one != null) {
             sendNext(new Answer(id, List.of(one)));

@@ -49,7 +49,7 @@ final class SecurityStatuses {
         Instrument instrument = context.core().instruments().bySymbol(symbol);
         if (instrument != null) {
             ask(new Asker(number, id, instrument, answerByNs), interest);
-        } else if (context.core().knowsAllListings()) {
+        } else if (context.core().directory.knowsAllListings()) {
             begin(id, symbol, UNKNOWN).put(Tag.TEXT, "there is no such instrument");
             context.sender().send();
         } else {

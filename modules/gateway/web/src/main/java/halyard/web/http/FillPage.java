@@ -109,7 +109,7 @@ final class FillPage extends QuietClient {
                 (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT),
                 List.of(FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount)));
         fields.requireAllRead();
-        if (question.scope.account() != 0 && !core.belongsTo(login.firm(), question.scope.account())) {
+        if (question.scope.account() != 0 && !core.directory.mayBeOf(login.firm(), question.scope.account())) {
             throw new BadRequest("the account is not the firm's");
         }
         List<FillPage> firmsPages = shared.pages.stream()

@@ -70,12 +70,12 @@ public final class MarketData {
 
     /** Gives {@code answer} the encoded list, or rejects: a core that has heard no shard can't say that none is listed. */
     public void instruments(GatewayCore core, Reply reply, Consumer<byte[]> answer) {
-        if (!core.hasListingsToTell()) {
+        if (!core.directory.hasListingsToTell()) {
             reply.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
             return;
         }
         int version = core.instruments().version();
-        List<Integer> missing = core.shardsOfUnknownListings();
+        List<Integer> missing = core.directory.shardsOfUnknownListings();
         Listing listing = listings.get(core);
         if (listing == null || listing.version != version || !listing.missingShards.equals(missing)) {
             listing = new Listing(

@@ -64,7 +64,7 @@ final class StatusDesk extends QuietClient {
         public void onStatuses(List<InstrumentStatus> statuses) {
             waiting.remove(this);
             reply.answer(
-                    Statuses.list(JsonOut.of("trading_status"), statuses, core.instruments()::byId, core::isDelisted));
+                    Statuses.list(JsonOut.of("trading_status"), statuses, core.instruments()::byId, core.directory::isDelisted));
         }
 
         @Override

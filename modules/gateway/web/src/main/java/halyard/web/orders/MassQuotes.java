@@ -118,7 +118,7 @@ public final class MassQuotes {
             Instrument named = core.instruments().bySymbol(call.entries.get(i).symbol);
             return named == null ? Integer.MAX_VALUE - i : named.id();
         });
-        if (problem != null || !core.belongsTo(session.login.firm(), account)) {
+        if (problem != null || !core.directory.mayBeOf(session.login.firm(), account)) {
             throw new BadRequest(Objects.requireNonNullElse(problem, "the account is not the firm's"));
         }
         call.unanswered = quotes.size();

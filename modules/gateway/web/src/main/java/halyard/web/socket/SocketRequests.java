@@ -31,7 +31,6 @@ final class SocketRequests {
     private final Session session;
     private final SocketAnswers answers;
     private boolean askedForStatus;
-    private boolean isPolling;
 
     SocketRequests(WebPort port, SessionSocket connection, Session session, SocketAnswers answers) {
         this.port = port;
@@ -42,9 +41,6 @@ final class SocketRequests {
         this.answers = answers;
     }
 
-    boolean isPolling() {
-        return isPolling;
-    }
 
     /** By the subscription that is in force. */
     boolean askedForStatus() {
@@ -65,8 +61,7 @@ final class SocketRequests {
     }
 
     private void dispatch(String type, long request, Fields fields, Deadline deadline) {
-        isPolling = type.equals("poll") && !session.feed.isSubscribed();
-        session.timer.onInput(isPolling);
+        session.timer.onInput(type.equals("poll") && !session.feed.isSubscribed());
         switch (type) {
             case "new" -> submit(ActionKind.NEW, request, fields, deadline);
             case "cancel" -> submit(ActionKind.CANCEL, request, fields, deadline);

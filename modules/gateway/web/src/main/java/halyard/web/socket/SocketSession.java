@@ -83,10 +83,6 @@ final class SocketSession implements Client {
         }
     }
 
-    /** Its client keeps the connection up by itself, about once a second. */
-    boolean isPolling() {
-        return requests.isPolling();
-    }
 
     boolean isHeld() {
         return session.start.isHeld();
@@ -291,7 +287,7 @@ final class SocketSession implements Client {
         if (requests.askedForStatus()) {
             JsonOut out =
                     JsonOut.of("snapshot_statuses").integer("shard", shard).wide("position", position);
-            connection.send(Statuses.list(out, restricted, this::withStatus, core::isDelisted));
+            connection.send(Statuses.list(out, restricted, this::withStatus, core.directory::isDelisted));
         }
     }
 
