@@ -80,7 +80,6 @@ public final class ClientId {
         return word0 == 0;
     }
 
-
     /** If so, its 16 bytes follow the first packed byte. */
     public boolean isUuid() {
         return IdText.isUuid(this);

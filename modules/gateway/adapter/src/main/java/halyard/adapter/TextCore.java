@@ -73,7 +73,9 @@ public final class TextCore implements Duty {
             hasHeardAShard = true;
             limitNs = core.awakeNs() + DirectoryCopies.PATIENCE_NS;
         }
-        if (!hasStarted && ((core.awakeNs() > limitNs && !core.directory.hasJustPaused()) || core.directory.knowsAllListings())) {
+        if (!hasStarted
+                && ((core.awakeNs() > limitNs && !core.directory.hasJustPaused())
+                        || core.directory.knowsAllListings())) {
             hasStarted = true;
             startingCores.decrementAndGet();
         }

@@ -23,7 +23,6 @@ public final class Gateway implements Duty {
         server.listen(node.address());
     }
 
-
     @Override
     public long work(long nowNs) {
         long dueNs = Math.min(core.work(nowNs), server.work(nowNs));

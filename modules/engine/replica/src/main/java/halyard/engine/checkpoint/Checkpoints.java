@@ -36,7 +36,6 @@ public final class Checkpoints {
         return journalOffset;
     }
 
-
     /** Changes each time that a new checkpoint is in place. */
     public long installs() {
         return installs;

@@ -114,13 +114,22 @@ public final class DirectoryCopies {
     }
 
     /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
-public boolean knowsAllListings() { return shards.stream().allMatch(this::knowsListingsOf); }
+    public boolean knowsAllListings() {
+        return shards.stream().allMatch(this::knowsListingsOf);
+    }
 
-public List<Integer> shardsOfUnknownListings() { return shards.stream().filter(shard -> !knowsListingsOf(shard)).map(shard -> shard.index).toList(); }
+    public List<Integer> shardsOfUnknownListings() {
+        return shards.stream()
+                .filter(shard -> !knowsListingsOf(shard))
+                .map(shard -> shard.index)
+                .toList();
+    }
 
-public boolean isDelisted(int instrument) { return shards.withInstrument(instrument).definitions.isDelisted(instrument); }
+    public boolean isDelisted(int instrument) {
+        return shards.withInstrument(instrument).definitions.isDelisted(instrument);
+    }
 
-/** Whether the shard has listed all that the directory gives it, and this gateway would have heard of more. */
+    /** Whether the shard has listed all that the directory gives it, and this gateway would have heard of more. */
     private boolean knowsListingsOf(ShardRules shard) {
         return shard.areCurrent()
                 && !hasJustPaused()
@@ -169,7 +178,7 @@ public boolean isDelisted(int instrument) { return shards.withInstrument(instrum
     }
 
     /** Whether news may have piled up unread, so that it trusts no listing for the moment. */
-public boolean hasJustPaused() {
+    public boolean hasJustPaused() {
         return context.clock().hasJustPaused(context.loop().nanoTime());
     }
 

@@ -31,15 +31,11 @@ import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
-import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +43,12 @@ import org.jspecify.annotations.Nullable;
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
 public final class GatewayCore implements Duty {
 
-
     public final Context context;
     public final Shard[] shards;
     public final FeedRounds feeds;
-public final DirectoryCopies directory;
+    public final DirectoryCopies directory;
     private final OpenSessions sessions;
-private final Presence presence;
+    private final Presence presence;
     private final HeldStarts heldStarts;
     private final CoreOrders orders;
     private final SessionTicks ticks;
@@ -71,7 +66,6 @@ private final Presence presence;
 
     private @Nullable TripCarrier trips;
 
-
     /** A core by itself, with links of its own. */
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
         this(venue, Uplink.ofOneCore(venue, site, settings), new Logins(), new SharedLimits(settings), loop);
@@ -86,7 +80,8 @@ private final Presence presence;
         links = new CoreLinks(context, uplink, this::restart);
         turn = links.around(this::takeTurnOrRestart);
         chores = newChores(venue.shardCount());
-        sessions = new OpenSessions(context, logins); ticks = new SessionTicks(clock);
+        sessions = new OpenSessions(context, logins);
+        ticks = new SessionTicks(clock);
         feeds = new FeedRounds(loop);
         orders = new CoreOrders(context);
         heldStarts = new HeldStarts(context);
@@ -155,11 +150,6 @@ private final Presence presence;
         return instruments;
     }
 
-
-
-
-
-
     /** What a shard's journal defines, as far as this core has heard. For reading only. */
     public Definitions definitionsOf(int shard) {
         return shards[shard].rules.definitions;
@@ -188,7 +178,8 @@ private final Presence presence;
      * @param cursors must have passed {@link Cursor#problem}
      */
     public Session open(Login login, int number, List<Cursor> cursors, Client client) {
-        Session session = sessions.open(parts, login, number, cursors, client); chores.hurry();
+        Session session = sessions.open(parts, login, number, cursors, client);
+        chores.hurry();
         if (SessionKey.mayBeGivenToAName(number)) {
             claims.add(session.claimNumber(List.copyOf(cursors)));
             context.loop().wake();
@@ -200,11 +191,11 @@ private final Presence presence;
 
     /** The same, for an adapter that has made any {@linkplain NumberOwner claim} that the number needs. */
     public Session openClaimed(Login login, int number, Client client) {
-        Session session = sessions.open(parts, login, number, List.of(), client); chores.hurry();
+        Session session = sessions.open(parts, login, number, List.of(), client);
+        chores.hurry();
         session.reports.start(List.of());
         return session;
     }
-
 
     /** A clock for timeouts. It leaves out the pauses of this gateway. */
     public long awakeNs() {
@@ -313,8 +304,6 @@ private final Presence presence;
         return barriers.work();
     }
 
-
-
     /** What a client must do about each of its cursors that has seen past a cut. */
     public List<Rewind> rewindsOf(List<Cursor> cursors) {
         return cursors.stream()
@@ -322,15 +311,18 @@ private final Presence presence;
                 .toList();
     }
 
-
-
     public Shard shardOf(int instrument) {
         return parts.shardOf(instrument);
     }
 
-
-
-    private void reviewSessions() { if (sessions.takeChangeOfLogins()) { for (Shard shard : shards) { shard.records.failUnsentWrites(); } sessions.review(); } }
+    private void reviewSessions() {
+        if (sessions.takeChangeOfLogins()) {
+            for (Shard shard : shards) {
+                shard.records.failUnsentWrites();
+            }
+            sessions.review();
+        }
+    }
 
     /** Trusts nothing that the failure may have left half changed. A gateway stores nothing, so nothing is lost. */
     private void restart(RuntimeException failure) {
@@ -399,7 +391,8 @@ private final Presence presence;
 
         @Override
         public void onSuccession(int shard, int session, long generation) {
-            List.copyOf(sessions.named.of(session)).forEach(connection -> connection.tenure.onSuccession(shard, generation));
+            List.copyOf(sessions.named.of(session))
+                    .forEach(connection -> connection.tenure.onSuccession(shard, generation));
         }
 
         @Override

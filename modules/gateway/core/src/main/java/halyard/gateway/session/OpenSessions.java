@@ -1,18 +1,19 @@
 package halyard.gateway.session;
 
-import java.util.ArrayDeque;
-import halyard.gateway.base.Context;
-import halyard.gateway.directory.Logins;
-import java.util.function.Consumer;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import halyard.gateway.directory.Login;
-import halyard.gateway.base.EndCause;
-import halyard.gateway.reports.Cursor;
-import java.util.List;
 import halyard.gateway.base.Caller;
+import halyard.gateway.base.Context;
+import halyard.gateway.base.EndCause;
+import halyard.gateway.directory.Login;
+import halyard.gateway.directory.Logins;
+import halyard.gateway.reports.Cursor;
 import halyard.orders.SessionKey;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** A core's sessions, and what ends many of them at once: a change of keys, or an internal error. */
 final class OpenSessions {
     private static final String INTERNAL_ERROR = "the gateway had an internal error; log on again with the cursors";
@@ -27,15 +28,23 @@ final class OpenSessions {
     /** The {@link Logins#version} that all have been held against. */
     private int reviewedLogins;
 
-    OpenSessions(Context context, Logins logins) { this.context = context; this.logins = logins; }
+    OpenSessions(Context context, Logins logins) {
+        this.context = context;
+        this.logins = logins;
+    }
 
-    int count() { return all.size(); }
+    int count() {
+        return all.size();
+    }
 
     Session open(CoreParts parts, Login login, int number, List<Cursor> cursors, Client client) {
         var guarded = new GuardedClient(client);
-        var session = new Session(parts, login, SessionKey.of(login.firm().id(), number), cursors, guarded, this::onClosed);
+        var session =
+                new Session(parts, login, SessionKey.of(login.firm().id(), number), cursors, guarded, this::onClosed);
         guarded.tellFailuresTo(failure -> onClientFailed(session, failure));
-        if (number != 0) { named.add(session); }
+        if (number != 0) {
+            named.add(session);
+        }
         context.limits().onSessionOpened(session.firmId());
         all.add(session);
         return session;
@@ -43,7 +52,11 @@ final class OpenSessions {
 
     /** A step may end any session. */
     void forEach(Consumer<Session> step) {
-        for (Session session : List.copyOf(all)) { if (session.isOpen()) { step.accept(session); } }
+        for (Session session : List.copyOf(all)) {
+            if (session.isOpen()) {
+                step.accept(session);
+            }
+        }
     }
 
     /** If it returns true, the caller must {@link #review} them. */
@@ -56,16 +69,24 @@ final class OpenSessions {
     void review() {
         forEach(session -> {
             Login now = logins.renew(session.login);
-            if (now == null) { session.end(EndCause.REVOKED, "the session's key was revoked");
-            } else if (!now.equals(session.login)) { session.end(EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
-            } else { session.access.review(session::nextTurn); }
+            if (now == null) {
+                session.end(EndCause.REVOKED, "the session's key was revoked");
+            } else if (!now.equals(session.login)) {
+                session.end(EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
+            } else {
+                session.access.review(session::nextTurn);
+            }
         });
     }
 
     /** Ends those whose adapters have thrown. It throws a failure again if that may have damaged the core. */
     void endFailed() {
-        if (damage != null) { throw damage; }
-        while (!failed.isEmpty()) { failed.remove().end(EndCause.UNAVAILABLE, INTERNAL_ERROR); }
+        if (damage != null) {
+            throw damage;
+        }
+        while (!failed.isEmpty()) {
+            failed.remove().end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
+        }
     }
 
     /** For a core that starts anew. Once it has, it must {@link #tellForsaken} them. */
@@ -92,7 +113,11 @@ final class OpenSessions {
     /** The core is in the middle of its work, so the session ends later in the turn. */
     private void onClientFailed(Session session, RuntimeException failure) {
         session.set(Caller.FAILED, true);
-        if (CoreFailures.passedThroughCore(failure)) { damage = failure; } else { context.loop().survive("closes a connection", failure); }
+        if (CoreFailures.passedThroughCore(failure)) {
+            damage = failure;
+        } else {
+            context.loop().survive("closes a connection", failure);
+        }
         failed.add(session);
     }
 }

@@ -71,7 +71,6 @@ public final class Replicas {
         return listener.era();
     }
 
-
     public SharedDefinitions definitions() {
         return core.uplink.definitions;
     }
@@ -193,7 +192,6 @@ public final class Replicas {
             link.tellVenueFile(fingerprint);
         }
     }
-
 
     /** This machine's time of day, corrected by the middle one of the replicas', or by the later of two. */
     public long correctedMicros(long ownMicros, long loopNs) {

@@ -166,7 +166,8 @@ public final class Requests {
     public static Instrument instrument(String symbol, GatewayCore core) {
         Instrument instrument = core.instruments().bySymbol(symbol);
         if (instrument == null) {
-            throw new BadRequest("there is no instrument " + BadRequest.quote(symbol), !core.directory.knowsAllListings());
+            throw new BadRequest(
+                    "there is no instrument " + BadRequest.quote(symbol), !core.directory.knowsAllListings());
         }
         return instrument;
     }

@@ -63,8 +63,8 @@ final class StatusDesk extends QuietClient {
         @Override
         public void onStatuses(List<InstrumentStatus> statuses) {
             waiting.remove(this);
-            reply.answer(
-                    Statuses.list(JsonOut.of("trading_status"), statuses, core.instruments()::byId, core.directory::isDelisted));
+            reply.answer(Statuses.list(
+                    JsonOut.of("trading_status"), statuses, core.instruments()::byId, core.directory::isDelisted));
         }
 
         @Override

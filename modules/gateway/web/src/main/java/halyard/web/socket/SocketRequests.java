@@ -41,7 +41,6 @@ final class SocketRequests {
         this.answers = answers;
     }
 
-
     /** By the subscription that is in force. */
     boolean askedForStatus() {
         return askedForStatus;

@@ -83,7 +83,6 @@ final class SocketSession implements Client {
         }
     }
 
-
     boolean isHeld() {
         return session.start.isHeld();
     }
