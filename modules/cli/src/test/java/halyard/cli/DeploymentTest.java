@@ -80,6 +80,7 @@ class DeploymentTest {
         }
         assertRefused("north is unreachable", admin.venueFile(), "south");
         startNode("north-engine-1", "new");
+        Process tenant = processes.get(processes.size() - 1);
 
         awaitLog("new", "has caught up");
         awaitLog("south-engine-1", "its credentials are not in the venue file");
@@ -102,6 +103,15 @@ class DeploymentTest {
         processes.get(OTHERS.indexOf("west-engine-1") + 1).destroyForcibly().waitFor();
         tradeAndCheck("after");
         assertThat(log("north-gateway-1").split("has read a change", 2)[1]).contains("following north");
+
+        // With West still away, North's machine is lost again. Its gateway has kept its pledge.
+        awaitLog("stale", "holds north's soft pledge");
+        assertThat(start("status", "status", "--venue=" + admin.venueFile()).waitFor()).isZero();
+        assertThat(log("status")).contains("shard 0: north's soft pledge is held by south");
+        tenant.destroyForcibly().waitFor();
+        startNode("north-engine-1", "emptied");
+        awaitLog("emptied", "goes on by its pledge");
+        tradeAndCheck("healed");
     }
 
     private int replace(Path venueFile, String... words) throws Exception {

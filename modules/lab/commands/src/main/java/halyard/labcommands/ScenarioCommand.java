@@ -54,7 +54,7 @@ public final class ScenarioCommand implements Callable<Integer> {
             names = "--site",
             paramLabel = "SITE",
             description =
-                    "site-loss, crash-without-site, replaced-site, rebuild, crowd: the victim. Default: ${DEFAULT-VALUE}")
+                    "site-loss, crash-without-site, restart-without-site, replaced-site, rebuild, crowd: the victim. Default: ${DEFAULT-VALUE}")
     Site site = Site.NORTH;
 
     @Option(names = "--orders", paramLabel = "N", description = "rebuild: resting orders. Default: ${DEFAULT-VALUE}")

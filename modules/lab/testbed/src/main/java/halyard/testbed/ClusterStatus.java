@@ -68,11 +68,37 @@ public record ClusterStatus(
                         replica.note()));
             }
         }
+        List<String> pledges = shards.stream().flatMap(ClusterStatus::pledgesIn).toList();
+        if (!pledges.isEmpty()) {
+            lines.add("");
+            lines.addAll(pledges);
+        }
         if (!faults.describe().isEmpty()) {
             lines.add("");
             lines.add("faults: " + String.join("; ", faults.describe()));
         }
         return lines;
+    }
+
+    /** A giver that is down or recovering knows of none, so its holder speaks for it. */
+    private static Stream<String> pledgesIn(ShardState shard) {
+        List<String> pledges = new ArrayList<>();
+        for (ReplicaState giver : shard.replicas()) {
+            for (ReplicaState holder : shard.replicas()) {
+                boolean isGiven = giver.pledgedTo() == holder.site();
+                boolean isHeld = holder.holdsPledgeOf() == giver.site();
+                if (isGiven || isHeld) {
+                    pledges.add(Text.format(
+                            "shard %d: %s's %spledge is %sheld by %s",
+                            shard.id(),
+                            giver.site(),
+                            isGiven ? giver.pledgeKind() + " " : "",
+                            isHeld ? "" : "not ",
+                            holder.site()));
+                }
+            }
+        }
+        return pledges.stream();
     }
 
     private static Object orDash(@Nullable Object value) {

@@ -30,10 +30,13 @@ final class FaultInjector {
     private final SplittableRandom random;
     private final Map<ChaosFault, Deck<Site>> sites = new EnumMap<>(ChaosFault.class);
 
+    private final Deck<PledgedRestart> restarts;
+
     FaultInjector(LocalCluster cluster, SplittableRandom random, Consumer<String> narrator) {
         this.cluster = cluster;
         this.random = random;
         this.narrator = narrator;
+        restarts = new Deck<>(List.of(PledgedRestart.values()), random);
     }
 
     void inject(ChaosFault fault) {
@@ -45,6 +48,8 @@ final class FaultInjector {
             case KILL_SITE -> outlast("kill " + site, () -> cluster.kill(site.toString()), span, site);
             case KILL_ENGINE -> outlast("kill " + engine(site), () -> cluster.kill(engine(site)), span, site);
             case CRASH_WITHOUT_SITE -> crashWithout(site, other, span);
+            case RESTART_WITHOUT_SITE -> restartWithout(site, other, span);
+            case LOSE_SITE_AS_ONE_RETURNS -> loseAsOneReturns(site, other, span);
             case ISOLATE -> outlast("isolate " + site, () -> cluster.isolate(site), span, site);
             case CUT -> outlast("cut " + site + " from " + other, () -> cluster.cut(site, other, false), span, site);
             case ONE_WAY_CUT ->
@@ -101,6 +106,30 @@ final class FaultInjector {
         Wait.sleep(span);
         othersThan(Site.WEST).forEach(site -> requireTrading("in " + site + " during the fault", List.of(site)));
         link.widen(cluster.venue());
+    }
+
+    /** The engine has no witness then, so its pledge must do that. */
+    private void restartWithout(Site lost, Site giver, Duration span) {
+        outlast("kill " + lost, () -> cluster.kill(lost.toString()), span, lost);
+        PledgedRestart restart = restarts.deal();
+        narrator.accept("restart " + engine(giver) + " too, alone: " + restart);
+        restart.strike(cluster, giver, thirdOf(lost, giver));
+        cluster.upWithout(lost.toString(), LocalCluster.DEFAULT_PATIENCE);
+        requireTrading("after the restart", othersThan(lost));
+    }
+
+    /** The site that is left must have its pledges broken. */
+    private void loseAsOneReturns(Site away, Site lost, Duration span) {
+        outlast("isolate " + away, () -> cluster.isolate(away), span, away);
+        Site left = thirdOf(away, lost);
+        requireShards(left + " gave no pledge", shard -> shard.replica(lost).holdsPledgeOf() == left);
+        narrator.accept("cut " + lost + " off as " + away + " returns");
+        cluster.isolateOnly(lost);
+        requireTrading("without the holder", List.of(away));
+    }
+
+    private static Site thirdOf(Site one, Site other) {
+        return Site.at(Site.COUNT - one.ordinal() - other.ordinal());
     }
 
     private void killAllSites() {

@@ -133,6 +133,11 @@ public final class LocalCluster {
         return started;
     }
 
+    /** The same, without waiting. */
+    void startWithout(String siteOrNode) {
+        startMissing(DEFAULT_PATIENCE, namesOf(siteOrNode));
+    }
+
     /** Starts one stopped node, and waits only until it listens. */
     void startOnly(String name) {
         List<String> others = nodes.stream()
@@ -240,6 +245,12 @@ public final class LocalCluster {
             processes.kill(names);
             siteNamed(siteOrNode).ifPresent(site -> wipeWitnesses(names));
         });
+    }
+
+    /** Kills one engine, and takes its witnesses. Its site's other nodes run on. */
+    void reboot(String engine) {
+        kill(engine);
+        paths.locked(() -> wipeWitnesses(List.of(engine)));
     }
 
     public void pause(String siteOrNode) {

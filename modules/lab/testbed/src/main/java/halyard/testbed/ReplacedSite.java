@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * A site is replaced under load while its engine runs on, and the nearest engine then restarts on a stale venue file. The new
@@ -70,7 +71,7 @@ final class ReplacedSite implements Scenario.Script {
         long replacedNs = trial.announce(load, "replace " + site + ", whose engine runs on (" + run + ")");
         former.replace();
         if (run % 2 == 1) {
-            seedFromBackup();
+            seedFromBackup(trial.cluster, third, trial.dataOf(site), site, trial::say);
         }
         worstStartSeconds = Math.max(worstStartSeconds, trial.restore());
         faults.sitOut(load, replacedNs, size.seconds());
@@ -89,13 +90,14 @@ final class ReplacedSite implements Scenario.Script {
         former.close();
     }
 
-    private void seedFromBackup() {
-        Path backup = trial.cluster.folder().path().resolve("backup");
-        var replicas = new Replicas(trial.cluster.venue(), Set.of(), third);
-        replicas.add(trial.dataOf(third));
+    /** Backs one site's engine up, and restores that into a data folder for another's. */
+    static void seedFromBackup(LocalCluster cluster, Site from, Path data, Site as, Consumer<String> narrator) {
+        Path backup = cluster.folder().path().resolve("backup");
+        var replicas = new Replicas(cluster.venue(), Set.of(), from);
+        replicas.add(cluster.folder().paths().data(cluster.engineIn(from)));
         try {
             Backup.make(replicas.all(), null, backup);
-            new Restore(backup, List.of()).into(trial.dataOf(site), site, trial::say);
+            new Restore(backup, List.of()).into(data, as, narrator);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -17,6 +17,7 @@ public enum Scenario {
     TRADING_DAY(10, 1, TradingDay::new),
     CROWD(10, 1, Crowd::new),
     CRASH_WITHOUT_SITE(3, 5, CrashWithoutSite::new),
+    RESTART_WITHOUT_SITE(3, 10, RestartWithoutSite::new),
     TWO_SITES_LOST(30, 1, TwoSitesLost::new),
     REPLACED_SITE(3, 2, ReplacedSite::new),
     HANDOVER(2, 20, Handovers::new),

@@ -67,6 +67,20 @@ final class EngineMonitor {
                         .filter(replica -> !replica.state().note().isEmpty())
                         .forEach(replica -> point.accept(
                                 labels(replica).add("note", replica.state().note()), 1)));
+        metrics.gauge(
+                "halyard_replica_pledge",
+                "1 while it is pledged to a holder, so that it forms no pair with the third site.",
+                point -> seen.stream()
+                        .filter(replica -> replica.state().pledgedTo() != null)
+                        .forEach(replica -> point.accept(
+                                labels(replica)
+                                        .add("holder", String.valueOf(replica.state().pledgedTo()))
+                                        .add("kind", replica.state().pledgeKind()),
+                                1)));
+        metrics.gauge(
+                "halyard_replica_holds_pledge",
+                "1 while it holds a peer's pledge, so that the peer can recover from it alone.",
+                each(seen, state -> state.holdsPledgeOf() == null ? 0 : 1));
         metrics.gauge("halyard_replica_epoch", "The epoch that it leads or follows.", each(seen, ReplicaState::epoch));
         metrics.gauge(
                 "halyard_replica_position", "The last position that it matched.", each(seen, ReplicaState::position));

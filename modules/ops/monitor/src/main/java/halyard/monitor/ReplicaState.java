@@ -5,6 +5,7 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import java.util.Locale;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** What one replica said of itself. The note says what it is waiting for, if anything. */
 public record ReplicaState(
@@ -20,6 +21,9 @@ public record ReplicaState(
         long diskLookups,
         long missedCloses,
         boolean lacksIndex,
+        @Nullable Site pledgedTo,
+        boolean pledgeIsFirm,
+        @Nullable Site holdsPledgeOf,
         String note) {
     /** A replica's phase, or that it gave none. */
     public enum Standing {
@@ -53,11 +57,22 @@ public record ReplicaState(
                 status.diskLookups(),
                 status.missedCloses(),
                 status.lacksIndexRaw() != 0,
+                siteOrNull(status.pledgedTo()),
+                status.pledgeIsFirmRaw() == 1,
+                siteOrNull(status.holdsPledgeOf()),
                 status.note());
     }
 
     public static ReplicaState unreachable(Site site, String why) {
-        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, why);
+        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, null, false, null, why);
+    }
+
+    public String pledgeKind() {
+        return pledgeIsFirm ? "firm" : "soft";
+    }
+
+    private static @Nullable Site siteOrNull(int oneMore) {
+        return oneMore >= 1 && oneMore <= Site.COUNT ? Site.at(oneMore - 1) : null;
     }
 
     public boolean serves() {

@@ -80,6 +80,23 @@ class EngineMonitorTest {
     }
 
     @Test
+    void aPledgeShowsWhileItLasts() {
+        shard.scriptedIsPledged = true;
+        shard.startScriptedBackup(Site.SOUTH);
+        assertThat(get("/metrics"))
+                .contains(
+                        "halyard_replica_pledge{holder=\"north\",kind=\"soft\",shard=\"0\",site=\"south\"} 1.0",
+                        "halyard_replica_holds_pledge{shard=\"0\",site=\"south\"} 1.0");
+
+        shard.scriptedIsPledged = false;
+        shard.world.runFor(100 * MS);
+
+        assertThat(get("/metrics"))
+                .contains("halyard_replica_holds_pledge{shard=\"0\",site=\"south\"} 0.0")
+                .doesNotContain("halyard_replica_pledge{");
+    }
+
+    @Test
     void theRoomInMemoryAndOnDiskShows() {
         shard.startScriptedBackup(Site.SOUTH);
 

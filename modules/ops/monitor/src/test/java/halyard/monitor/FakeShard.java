@@ -42,6 +42,7 @@ final class FakeShard {
 
     long scriptedLagBytes;
     boolean scriptedLacksIndex;
+    boolean scriptedIsPledged;
     String scriptedNote = "";
 
     FakeShard() {
@@ -89,6 +90,9 @@ final class FakeShard {
                 .unorderedIds(11)
                 .diskLookups(12)
                 .lacksIndex(scriptedLacksIndex ? Bool.YES : Bool.NO)
+                .pledgedTo((short) (scriptedIsPledged ? Site.NORTH.ordinal() + 1 : 0))
+                .pledgeIsFirm(Bool.NO)
+                .holdsPledgeOf((short) (scriptedIsPledged ? Site.NORTH.ordinal() + 1 : 0))
                 .note(scriptedNote)
                 .limit());
     }
