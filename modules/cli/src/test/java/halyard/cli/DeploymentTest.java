@@ -106,7 +106,8 @@ class DeploymentTest {
 
         // With West still away, North's machine is lost again. Its gateway has kept its pledge.
         awaitLog("stale", "holds north's soft pledge");
-        assertThat(start("status", "status", "--venue=" + admin.venueFile()).waitFor()).isZero();
+        assertThat(start("status", "status", "--venue=" + admin.venueFile()).waitFor())
+                .isZero();
         assertThat(log("status")).contains("shard 0: north's soft pledge is held by south");
         tenant.destroyForcibly().waitFor();
         startNode("north-engine-1", "emptied");

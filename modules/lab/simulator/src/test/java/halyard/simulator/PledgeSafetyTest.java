@@ -115,13 +115,13 @@ final class PledgeSafetyTest extends PledgeScenario {
         runUntilLogged(north, "promises epoch 5");
         world.runFor(45 * MS);
 
-        cut(north, west);
+        isolate(west);
         north.tamperUnderWitness(FakeDisk::wipe);
         join(north, south);
         north.startIfDown();
         trade(south, 1);
         isolate(north);
-        south.tamperUnderWitness(FakeDisk::wipe);
+        south.tamper(FakeDisk::wipe);
         join(south, west);
         south.startIfDown();
 
@@ -229,18 +229,19 @@ final class PledgeSafetyTest extends PledgeScenario {
 
     @Test
     void anOverrideThatReachesOnlyTheGiverFreesNothing() {
-        isolate(west);
-        awaitPledges(north, south);
-        venue.gateway(Site.SOUTH).loop().pause();
+        isolate(south);
+        awaitPledges(north, west);
+        venue.gateway(Site.WEST).loop().pause();
         leaveOnly(south, west);
         world.runFor(SECOND);
 
-        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
-        assertHalted(west);
-        assertThat(Operator.withdrawOverride(venue, south)).isZero();
+        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+        assertHalted(south);
+        assertThat(Operator.withdrawOverride(venue, west)).isZero();
 
-        assertHalted(west);
-        assertThat(south.isPledgedTo(Site.NORTH)).isTrue();
+        assertHalted(south);
+        assertThat(timesLogged("leads epoch")).isOne();
+        assertThat(west.isPledgedTo(Site.NORTH)).isTrue();
     }
 
     /** West is cut off until now. It gets the offer, but nothing that the giver would have sent next. */
@@ -260,6 +261,7 @@ final class PledgeSafetyTest extends PledgeScenario {
         awaitPledges(north, south);
         leaveOnly(south, west);
         trade(south, 5);
+        world.runFor(2 * SECOND); // What South said to North is lost with their link.
         south.losePower();
         leaveOnly(north, south);
         assertThat(north.holdsPledgeOf(Site.SOUTH)).isTrue();

@@ -49,13 +49,15 @@ enum PledgedRestart {
 
     /** A replica that is still fetching its older events could not lead, so the holder must serve too. */
     private static void awaitPledges(LocalCluster cluster, Site giver, Site holder) {
-        if (!Wait.until(PLEDGE_LIMIT, () -> cluster.shards().stream().allMatch(shard -> {
-            ReplicaState given = shard.replica(giver);
-            return given.pledgedTo() == holder
-                    && !given.pledgeIsFirm()
-                    && shard.replica(holder).holdsPledgeOf() == giver
-                    && shard.replica(holder).serves();
-        }))) {
+        if (!Wait.until(
+                PLEDGE_LIMIT,
+                () -> cluster.shards().stream().allMatch(shard -> {
+                    ReplicaState given = shard.replica(giver);
+                    return given.pledgedTo() == holder
+                            && !given.pledgeIsFirm()
+                            && shard.replica(holder).holdsPledgeOf() == giver
+                            && shard.replica(holder).serves();
+                }))) {
             throw new ClusterException(holder + " does not hold " + giver + "'s pledges; " + cluster.shards());
         }
     }

@@ -74,7 +74,9 @@ final class EngineMonitor {
                         .filter(replica -> replica.state().pledgedTo() != null)
                         .forEach(replica -> point.accept(
                                 labels(replica)
-                                        .add("holder", String.valueOf(replica.state().pledgedTo()))
+                                        .add(
+                                                "holder",
+                                                String.valueOf(replica.state().pledgedTo()))
                                         .add("kind", replica.state().pledgeKind()),
                                 1)));
         metrics.gauge(
