@@ -109,6 +109,14 @@
     <field name="tenancy" id="140" type="int32" description="Its own, by its venue file."/>
     <field name="tenancies" id="141" type="BySite" description="The highest that it knows each seat to have had."/>
   </sbe:message>
+  <sbe:message name="Advance" id="5" description="The last Status on this link still holds, but for these of its fields.">
+    <field name="journalEnd" id="1" type="int64"/>
+    <field name="knownFinal" id="2" type="int64"/>
+    <field name="synced" id="3" type="int64"/>
+    <field name="received" id="4" type="int64"/>
+    <field name="appendLimit" id="5" type="int64"/>
+    <field name="matched" id="6" type="int64"/>
+  </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>
     <field name="epoch" id="2" type="int32"/>

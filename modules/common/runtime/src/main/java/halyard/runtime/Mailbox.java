@@ -158,6 +158,7 @@ public final class Mailbox {
         private Chunk chunk;
         private int at;
         private int limit;
+        private long tasksRun;
 
         private Receiver(Chunk first) {
             chunk = first;
@@ -172,9 +173,14 @@ public final class Mailbox {
                     return tag;
                 }
                 at += HEADER_LENGTH;
+                tasksRun++;
                 tasks.remove().run();
             }
             return EMPTY;
+        }
+
+        public long tasksRun() {
+            return tasksRun;
         }
 
         /** The message that {@link #peek} found. It ends where the message ends. */

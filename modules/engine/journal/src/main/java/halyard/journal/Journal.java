@@ -315,7 +315,12 @@ public final class Journal {
         watchDevices(nowNs);
         long reusableBefore = Math.min(neededFrom, writer.filesInUseFrom());
         forgetBefore(reusableBefore - segments.positionOf(reusableBefore));
-        return Math.min(commit.fileLogged(nowNs), segments.work(nowNs, reusableBefore, filed()));
+        return Math.min(fileLogged(nowNs), segments.work(nowNs, reusableBefore, filed()));
+    }
+
+    /** The part of {@link #work} that makes room for appends. Returns the next deadline. */
+    public long fileLogged(long nowNs) {
+        return commit.fileLogged(nowNs);
     }
 
     /** The end of the last batch that is in the segments. */

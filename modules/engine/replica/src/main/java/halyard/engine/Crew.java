@@ -35,6 +35,11 @@ public final class Crew {
         return new Labelled(trunks, "shard-" + shard);
     }
 
+    /** The loop under one that {@link #loopOf} gave. Any other is its own. */
+    static Loop threadOf(Loop view) {
+        return view instanceof Labelled labelled && labelled.loop instanceof Trunks shared ? shared.loop() : view;
+    }
+
     /** Opens a replica that shares its disk with no other, and keeps the commit log in its own folder. */
     public ShardReplica open(int shard, Disk disk, ReplicaSettings settings) {
         return new ShardReplica(venue, site, shard, loopOf(shard), disk, Commons.open(disk, settings, 1), settings);
@@ -47,10 +52,15 @@ public final class Crew {
             trunks.flush();
         };
         replicas.forEach(replica -> replica.join(trunks, beat));
-        return trunks.around(nowNs -> {
+        return trunks.around(beganNs -> {
+            long nowNs = beganNs;
             long deadlineNs = Long.MAX_VALUE;
             for (int i = 0; i < replicas.size(); i++) {
-                deadlineNs = Math.min(deadlineNs, replicas.get(i).work(i == 0 ? nowNs : trunks.nanoTime()));
+                ShardReplica replica = replicas.get(i);
+                deadlineNs = Math.min(deadlineNs, replica.work(nowNs));
+                if (i + 1 < replicas.size() && replica.hasJustWorked()) {
+                    nowNs = trunks.nanoTime();
+                }
             }
             return deadlineNs;
         });
@@ -59,7 +69,7 @@ public final class Crew {
     /** A failed write leaves no witness, so the replicas pledge before their links close. After any other failure they say nothing. */
     public void sayLastWords(List<ShardReplica> replicas, Throwable failure) {
         if (failure instanceof UncheckedIOException) {
-            replicas.forEach(replica -> replica.pledges().leaveAtOnce());
+            replicas.forEach(ShardReplica::leaveAtOnce);
             trunks.flush();
         }
     }

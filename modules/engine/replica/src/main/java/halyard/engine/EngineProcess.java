@@ -165,7 +165,7 @@ public final class EngineProcess {
 
     /** While another site is away, a replica needs its pledge to be held if it is to recover after a reboot. */
     private static void leave(List<Running> running, long waitNs) {
-        running.forEach(each -> each.loop.execute(each.replica.pledges()::leave));
+        running.forEach(each -> each.loop.execute(each.replica::leave));
         awaitEach(
                 running,
                 waitNs,

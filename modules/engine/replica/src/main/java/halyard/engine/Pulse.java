@@ -26,7 +26,10 @@ public final class Pulse {
 
     /** Call it after a piece of work, with no frame half written. */
     public void onProgress() {
-        long nowNs = loop.nanoTime();
+        onProgress(loop.nanoTime());
+    }
+
+    void onProgress(long nowNs) {
         if (dueNs == BETWEEN_TURNS) {
             dueNs = nowNs + INTERVAL_NS;
         } else if (nowNs >= dueNs) {

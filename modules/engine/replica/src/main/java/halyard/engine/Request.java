@@ -9,6 +9,7 @@ import halyard.orders.Setting;
 import halyard.replication.sbe.PeerHelloDecoder;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.SubmitsDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -19,6 +20,12 @@ public final class Request {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ByteReader in = new ByteReader();
     private DirectBuffer frame = new UnsafeBuffer();
+
+    public static boolean isSubmits(DirectBuffer frame) {
+        return frame.capacity() >= MessageHeaderDecoder.ENCODED_LENGTH
+                && frame.getShort(MessageHeaderDecoder.templateIdEncodingOffset()) == SubmitsDecoder.TEMPLATE_ID
+                && frame.getShort(MessageHeaderDecoder.schemaIdEncodingOffset()) == SubmitsDecoder.SCHEMA_ID;
+    }
 
     /** The frame must end where its buffer ends. Returns its template ID. */
     public int wrap(DirectBuffer next) {

@@ -1,6 +1,7 @@
 package halyard.engine;
 
 import halyard.book.BookMemory;
+import halyard.engine.ShardLoop.News;
 import halyard.engine.checkpoint.OwnCheckpoint;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.MatcherParts;
@@ -31,9 +32,12 @@ import halyard.orders.MarketControl;
 import halyard.orders.Site;
 import halyard.replication.Pledges;
 import halyard.replication.Replication;
+import halyard.replication.Timeouts;
 import halyard.runtime.Address;
 import halyard.runtime.Disk;
 import halyard.runtime.Duty;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Trunks;
 import halyard.shardprotocol.sbe.Phase;
@@ -58,7 +62,7 @@ public final class ShardReplica implements Duty {
     /** A backlog of so many steps of credit means that gateways are holding orders back. */
     private static final int OVERLOAD_STEPS = 48;
 
-    private final Loop loop;
+    private final ShardLoop loop;
     private final int shard;
     private final boolean isFar;
     private final Address address;
@@ -71,30 +75,41 @@ public final class ShardReplica implements Duty {
     private final DiskSpace space;
     private final Room room;
     private final Admission admission;
+    private final Arrivals arrivals;
+    private final Credits credits;
     private final Controls controls;
     private final SessionWrites sessionWrites;
     private final InboundLinks inboundLinks;
     private final SyncWatch syncs;
     private final Pulse pulse;
     private final VenueFiles files;
+    private final long reviewIntervalNs;
     /** The other thread's. */
     private final MatcherParts matcherParts;
 
     private SequencerView.Standing standing = SequencerView.Standing.AT_START;
-    private long lastTurnNs;
+    private long lastReviewNs;
+    private long reviewDueNs;
+    /** Whether the next turn must be a review, whenever it comes. */
+    private boolean awaitsReview;
+
+    private long replicationDueNs;
+    private long deadlineNs;
+    private boolean hasJustWorked;
     private volatile boolean hasOverflowed;
 
     /** A replica outside any crew, with the commit log in its own folder. It listens, for plain links only. */
     public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
         this(venue, site, shard, loop, disk, Commons.open(disk, settings, 1), settings);
-        loop.listen(address, MAX_FRAME, inboundLinks::accept);
+        loop.listen(address, MAX_FRAME, this::accept);
     }
 
     /** Opens the folder, on any thread while the loop waits. Blocks, and throws if the folder is another replica's. */
     public ShardReplica(
-            Venue venue, Site site, int shard, Loop loop, Disk disk, Commons commons, ReplicaSettings settings) {
+            Venue venue, Site site, int shard, Loop shared, Disk disk, Commons commons, ReplicaSettings settings) {
         isFar = venue.geography().isFar(site);
-        this.loop = loop;
+        loop = new ShardLoop(shared);
+        reviewIntervalNs = new Timeouts(venue.tuning().takeoverTimeoutNs()).heartbeatNs();
         this.shard = shard;
         this.settings = settings;
         pulse = new Pulse(loop, this::repeatOverdueStatuses);
@@ -159,8 +174,8 @@ public final class ShardReplica implements Duty {
         admission = new Admission(replication, sequencer, matcher, room, pulse, settings.maxWaiting());
         controls = new Controls(loop, shard, venue.shardCount(), matcher, sequencer, admission);
         sessionWrites = new SessionWrites(matcher, sequencer, admission, room);
-        var arrivals = new Arrivals(admission, pulse, shard, venue.shardCount());
-        var credits = new Credits(settings.creditStep());
+        arrivals = new Arrivals(admission, pulse, shard, venue.shardCount());
+        credits = new Credits(settings.creditStep());
         syncs = new SyncWatch(journal);
         files = new VenueFiles(venue, shard, site);
         inboundLinks = new InboundLinks(
@@ -179,15 +194,19 @@ public final class ShardReplica implements Duty {
                         census),
                 census,
                 this::note);
-        lastTurnNs = loop.nanoTime();
-        matcher.read(admission, pulse, lastTurnNs);
+        lastReviewNs = loop.nanoTime();
+        matcher.read(admission, pulse, lastReviewNs);
         address = venue.replicaAddress(shard, site);
     }
 
     /** The beat speaks for all replicas of the thread, since the work of one keeps them all silent. */
     void join(Trunks trunks, LongConsumer beat) {
         pulse.setBeat(beat);
-        trunks.listenAs(shard, address, MAX_FRAME, inboundLinks::accept);
+        trunks.listenAs(shard, address, MAX_FRAME, this::accept);
+    }
+
+    private LinkHandler accept(Link link) {
+        return loop.watch(inboundLinks.accept(link));
     }
 
     void repeatOverdueStatuses(long nowNs) {
@@ -195,57 +214,144 @@ public final class ShardReplica implements Duty {
         inboundLinks.repeatOverdueStatuses(currentPhase(nowNs), syncs.isStuck(), nowNs);
     }
 
+    /** A turn's cost follows the news: none for an idle shard, and little while only offsets move. */
     @Override
     public long work(long nowNs) {
-        pulse.onProgress();
-        journal.poll();
-        sequencer.seal();
+        News news = loop.takeNews();
+        hasJustWorked = news != News.NONE || nowNs >= deadlineNs || matcher.awaitsSockets();
+        if (hasJustWorked) {
+            pulse.onProgress(nowNs);
+            arrivals.admit(nowNs);
+            long syncedBefore = journal.synced();
+            journal.poll();
+            sequencer.seal();
+            boolean isRoutine =
+                    news != News.OTHER && !awaitsReview && nowNs < reviewDueNs && replication.isSteady(nowNs);
+            boolean hasMoved = news == News.ROUTINE || journal.synced() != syncedBefore || nowNs >= replicationDueNs;
+            deadlineNs = isRoutine ? carryOn(hasMoved, nowNs) : review(nowNs);
+            pulse.onTurnEnded();
+        }
+        return deadlineNs;
+    }
+
+    boolean hasJustWorked() {
+        return hasJustWorked;
+    }
+
+    /** Moves attempts, batches and events on, and decides nothing else. */
+    private long carryOn(boolean journalHasMoved, long nowNs) {
+        if (journalHasMoved) {
+            replication.advanceFinality(matcher.offset());
+            feed.work(matcher.offset(), nowNs);
+            replicationDueNs = Math.min(replication.act(nowNs), journal.fileLogged(nowNs));
+        }
+        long matchedBefore = matcher.offset();
+        long endBefore = journal.end();
+        boolean more = readMatcher(nowNs);
+        if (awaitsReview) {
+            return review(nowNs);
+        }
+        long deadline = reviewDueNs;
+        if (replication.isPrimary()) {
+            sequencer.seal();
+            sequencer.followMatcher();
+            room.followMatcher();
+            if (admission.holdsAttempts()) {
+                deadline = Math.min(deadline, admission.work(nowNs));
+                sequencer.seal();
+            }
+            if (journal.end() != endBefore) {
+                replicationDueNs = Math.min(replication.act(nowNs), journal.fileLogged(nowNs));
+            }
+        }
+        if (credits.mayOweAStep()) {
+            credits.release(sequencer.backlog(nowNs), false);
+        }
+        if (matcher.offset() != matchedBefore) {
+            feed.work(matcher.offset(), nowNs);
+        }
+        matcher.flush();
+        return more ? nowNs : Math.min(deadline, replicationDueNs);
+    }
+
+    /** Looks at everything. */
+    private long review(long nowNs) {
+        awaitsReview = false;
         replication.setFollowsOnly(matcher.progress.missingBytes > 0);
         replication.setUnfit(!matcher.progress.hasWholeIndex);
         replication.onVenueWork(matcher.progress.venueWork, nowNs);
         replication.decide(nowNs, matcher.offset());
         feedMatcher(nowNs);
-        long deadline = replication.act(nowNs);
+        replicationDueNs = replication.act(nowNs);
 
         long matchedBefore = matcher.offset();
         long endBefore = journal.end();
-        boolean more = matcher.read(admission, pulse, nowNs);
+        boolean more = readMatcher(nowNs);
         sequencer.seal();
         sequencer.work();
         room.refresh();
-        deadline = Math.min(deadline, Math.min(admission.work(nowNs), controls.work(nowNs)));
+        long deadline = Math.min(admission.work(nowNs), controls.work(nowNs));
         deadline = Math.min(deadline, sessionWrites.work(nowNs));
         sequencer.seal();
         if (journal.end() != endBefore) {
-            deadline = Math.min(deadline, replication.act(nowNs));
+            replicationDueNs = Math.min(replicationDueNs, replication.act(nowNs));
         }
         feedMatcher(nowNs);
         more |= matcher.offset() != matchedBefore && !replication.hasCaughtUp();
 
-        long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * inboundLinks.statusIntervalNs());
+        long ownPauseNs = Math.max(0, nowNs - lastReviewNs - 2 * inboundLinks.statusIntervalNs());
         syncs.work(nowNs);
         deadline = Math.min(
                 deadline,
                 inboundLinks.work(currentPhase(nowNs), syncs.isStuck(), sequencer.backlog(nowNs), nowNs, ownPauseNs));
-        deadline = Math.min(deadline, keepHouse(nowNs));
-        lastTurnNs = nowNs;
-        pulse.onTurnEnded();
-        return more ? nowNs : deadline;
+        reviewDueNs = Math.min(Math.min(deadline, keepHouse(nowNs)), nowNs + reviewIntervalNs);
+        lastReviewNs = nowNs;
+        awaitsReview |= !awaitsNothingRare();
+        return more ? nowNs : Math.min(reviewDueNs, replicationDueNs);
+    }
+
+    private boolean awaitsNothingRare() {
+        return inboundLinks.phase() == (replication.isPrimary() ? Phase.PRIMARY : Phase.BACKUP)
+                && controls.isIdle()
+                && sessionWrites.isIdle()
+                && inboundLinks.isIdle();
+    }
+
+    /** Returns whether more may be waiting. */
+    private boolean readMatcher(long nowNs) {
+        long rareBefore = matcher.rareNews();
+        boolean more = matcher.read(admission, pulse, nowNs);
+        awaitsReview |= matcher.rareNews() != rareBefore;
+        return more;
     }
 
     /** Stands in for an operator in a warm-up. It does nothing unless this replica leads. */
     public void command(List<? extends MarketControl> entries) {
+        loop.onOtherNews();
         controls.journal(entries);
     }
 
     /** Passes the shard to a peer if this replica leads it and one is fit. */
     public void handOver() {
+        loop.onOtherNews();
         replication.handOver(null, loop.nanoTime());
     }
 
-    /** On the loop's thread. */
+    /** For reading only, on the loop's thread. */
     public Pledges pledges() {
         return replication.pledges();
+    }
+
+    /** See {@link Pledges#leave}. */
+    public void leave() {
+        loop.onOtherNews();
+        replication.pledges().leave();
+    }
+
+    /** See {@link Pledges#leaveAtOnce}. */
+    void leaveAtOnce() {
+        loop.onOtherNews();
+        replication.pledges().leaveAtOnce();
     }
 
     VenueFiles files() {
@@ -254,6 +360,7 @@ public final class ShardReplica implements Duty {
 
     /** Takes a changed venue file's instruments and firms, against which a first seed is checked, and its tenancies. */
     public void follow(Venue changed) {
+        loop.onOtherNews();
         replication.follow(changed);
         matcher.tell(stage -> stage.seedCheck().follow(changed));
     }
@@ -263,6 +370,7 @@ public final class ShardReplica implements Duty {
         if (matcher.hasStopped()) {
             return CompletableFuture.completedFuture(false);
         }
+        loop.onOtherNews();
         var flushed = new CompletableFuture<Boolean>();
         matcher.tell(stage -> flushed.complete(stage.parts().history().flush()));
         return flushed;
@@ -313,7 +421,7 @@ public final class ShardReplica implements Duty {
             matcher.tell(stage -> stage.onStanding(latest));
         }
         if (!space.isFull() && !replication.isBeingFilled(nowNs)) {
-            feed.work(matcher.offset());
+            feed.work(matcher.offset(), nowNs);
         }
         matcher.flush();
     }

@@ -59,11 +59,8 @@ final class Backing {
         if (self.role != Role.BACKUP) {
             return;
         }
-        Peer primary = followed();
-        chooseSource(primary, nowNs);
-        if (primary != null && intake.wantedFrom(primary) == Stream.LEAD) {
-            Finality.advanceAsBackup(self, primary, intake.received());
-        }
+        chooseSource(followed(), nowNs);
+        advanceFinality();
         if (self.recovering && recovery.work()) {
             journal.state().setIncomplete(false);
             if (journal.state().isDurable()) {
@@ -71,6 +68,13 @@ final class Backing {
                 loop.log("has caught up, and backs epoch " + self.epoch);
                 self.finishRecovery();
             }
+        }
+    }
+
+    void advanceFinality() {
+        Peer primary = followed();
+        if (primary != null && intake.wantedFrom(primary) == Stream.LEAD) {
+            Finality.advanceAsBackup(self, primary, intake.received());
         }
     }
 

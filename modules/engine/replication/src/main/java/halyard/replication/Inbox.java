@@ -4,6 +4,7 @@ import halyard.journal.Journal;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
+import halyard.replication.sbe.AdvanceDecoder;
 import halyard.replication.sbe.EntriesDecoder;
 import halyard.replication.sbe.ErrandDecoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
@@ -45,6 +46,7 @@ final class Inbox implements PeerLinks.Listener {
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final StatusDecoder incomingStatus = new StatusDecoder();
+    private final AdvanceDecoder advance = new AdvanceDecoder();
     private final EntriesDecoder entries = new EntriesDecoder();
 
     Inbox(Standing self, Peer[] peers, Loop loop, Timeouts timeouts, Readers readers) {
@@ -61,12 +63,18 @@ final class Inbox implements PeerLinks.Listener {
         int body = MessageHeaderDecoder.ENCODED_LENGTH;
         int template = frame.capacity() >= body ? header.wrap(frame, 0).templateId() : 0;
         long nowNs = loop.nanoTime();
-        if (template == StatusDecoder.TEMPLATE_ID
+        if (template == AdvanceDecoder.TEMPLATE_ID && frame.capacity() >= body + AdvanceDecoder.BLOCK_LENGTH) {
+            if (peer.isAmendable && self.sharesIncarnationWith(peer)) {
+                peer.amend(advance.wrapAndApplyHeader(frame, 0, header), nowNs);
+                noteLeadership(peer, nowNs);
+            }
+        } else if (template == StatusDecoder.TEMPLATE_ID
                 && header.blockLength() >= SHORTEST_STATUS
                 && frame.capacity() >= body + header.blockLength()) {
             if (header.version() < journal.state().format()) {
                 throw new MalformedDataException("its release doesn't know the shard's feature level");
             }
+            peer.isAmendable = false;
             requireKnownCodes(incomingStatus.wrapAndApplyHeader(frame, 0, header));
             if (isOfPresentTenants(peer, incomingStatus)
                     && readers.pledges.admitsStatus(peer, incomingStatus.nonceHeard() == self.nonce, nowNs)
@@ -163,10 +171,14 @@ final class Inbox implements PeerLinks.Listener {
                 self.waived = Standing.NO_SITE;
             }
         }
+        noteLeadership(peer, nowNs);
+    }
+
+    private void noteLeadership(Peer peer, long nowNs) {
         if (self.role == Role.PRIMARY) {
             readers.leadership.onStatus(peer, nowNs);
         } else if (self.role == Role.BACKUP && peer.site == Site.owning(self.promised())) {
-            boolean inCharge = peer.said.role() != Role.BACKUP && epoch == self.promised();
+            boolean inCharge = peer.said.role() != Role.BACKUP && peer.said.epoch() == self.promised();
             self.leaderHeardNs = inCharge ? nowNs : -Timeouts.FOREVER_NS;
         }
     }

@@ -69,11 +69,18 @@ final class Outbox {
         }
     }
 
+    /** Follows whatever may have changed more than offsets. */
+    void review(long nowNs) {
+        for (Peer peer : peers) {
+            statuses[peer.site.ordinal()].doubt();
+            shippers[peer.site.ordinal()].prepare(nowNs);
+        }
+    }
+
     /** Returns the next deadline. */
-    long send(long nowNs, long matched, StateMarks marks) {
+    long send(long nowNs, boolean isSteady, StateMarks marks) {
         long deadline = Long.MAX_VALUE;
         for (Peer peer : peers) {
-            shippers[peer.site.ordinal()].prepare(nowNs);
             Link link = peer.link;
             if (link == null || !link.isOpen() || !self.tenancies.maySpeakTo(peer.site)) {
                 continue;
@@ -87,19 +94,11 @@ final class Outbox {
                 continue;
             }
             StatusSender status = statuses[peer.site.ordinal()];
-
-            Peer third = peers[peer == peers[0] ? 1 : 0];
-            StatusEncoder fields = status.begin(nowNs, shownRole())
-                    .proposedAfterEpoch(
-                            peer == self.proposedTo ? self.journal.tip().epoch() : 0)
-                    .preparing(StatusSender.flag(self.role == Role.CANDIDATE && !campaign.hasAsked()))
-                    .relaxed(StatusSender.flag(spared))
-                    .wanted(intake.wantedFrom(peer))
-                    .hearsThird(StatusSender.flag(third.heardWithin(nowNs, timeouts.unansweredNs())))
-                    .rewinds(intake.rewinds());
-            ballot.describe(fields, peer);
-            self.tenancies.describe(fields);
-            status.send(link, nowNs, offeredFrom(peer, nowNs), intake.received(), matched, marks);
+            if (isSteady && status.isCurrent(spared, nowNs)) {
+                status.advance(link, intake.received());
+            } else {
+                sendStatus(peer, link, spared, isSteady, marks, nowNs);
+            }
             deadline = Math.min(deadline, Math.min(status.dueNs(), ship(peer, link, nowNs)));
             if (spared && link.backlog() > 0) {
                 nextSparedSendNs = nowNs + SPARED_SEND_INTERVAL_NS;
@@ -107,6 +106,20 @@ final class Outbox {
             link.flush();
         }
         return deadline;
+    }
+
+    private void sendStatus(Peer peer, Link link, boolean spared, boolean isSteady, StateMarks marks, long nowNs) {
+        StatusSender status = statuses[peer.site.ordinal()];
+        Peer third = peers[peer == peers[0] ? 1 : 0];
+        StatusEncoder fields = status.begin(nowNs, shownRole(), spared)
+                .proposedAfterEpoch(peer == self.proposedTo ? self.journal.tip().epoch() : 0)
+                .preparing(StatusSender.flag(self.role == Role.CANDIDATE && !campaign.hasAsked()))
+                .wanted(intake.wantedFrom(peer))
+                .hearsThird(StatusSender.flag(third.heardWithin(nowNs, timeouts.unansweredNs())))
+                .rewinds(intake.rewinds());
+        ballot.describe(fields, peer);
+        self.tenancies.describe(fields);
+        status.send(link, nowNs, offeredFrom(peer, nowNs), intake.received(), isSteady, marks);
     }
 
     private Role shownRole() {

@@ -2,10 +2,12 @@ package halyard.replication;
 
 import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
+import halyard.replication.sbe.AdvanceDecoder;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusDecoder;
+import halyard.replication.sbe.StatusEncoder;
 import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import halyard.venue.Geography;
@@ -35,6 +37,8 @@ final class Peer {
     long parcelNs = -Timeouts.FOREVER_NS;
     boolean heard;
     long heardNs;
+    /** Whether its last status was taken, so that an Advance may amend that. */
+    boolean isAmendable;
 
     /** The highest {@link FeatureLevel} that it is sure to know. */
     int level = FeatureLevel.OLDEST_PEER;
@@ -52,6 +56,7 @@ final class Peer {
     long electedCampaign;
 
     private final UnsafeBuffer saidBytes = new UnsafeBuffer(new byte[StatusDecoder.BLOCK_LENGTH]);
+    private final StatusEncoder amendments = new StatusEncoder().wrap(saidBytes, 0);
     private long saidNs;
 
     Peer(Site site, Geography geography) {
@@ -67,15 +72,29 @@ final class Peer {
                 0, status, header.encodedLength(), Math.min(header.blockLength(), StatusDecoder.BLOCK_LENGTH));
         level = header.version();
         heard = true;
+        isAmendable = true;
         heardNs = nowNs;
         saidNs = nowNs;
         setBackNs = said.wallMicros() < lastMicros ? nowNs : setBackNs;
         lastKnownFinal = said.knownFinal();
     }
 
+    void amend(AdvanceDecoder advance, long nowNs) {
+        amendments
+                .journalEnd(advance.journalEnd())
+                .knownFinal(advance.knownFinal())
+                .synced(advance.synced())
+                .received(advance.received())
+                .appendLimit(advance.appendLimit())
+                .matched(advance.matched());
+        heardNs = nowNs;
+        lastKnownFinal = advance.knownFinal();
+    }
+
     void forget() {
         saidBytes.setMemory(0, saidBytes.capacity(), (byte) 0);
         heard = false;
+        isAmendable = false;
         level = FeatureLevel.OLDEST_PEER;
         isOnFormerFolder = false;
         sentUpTo = 0;

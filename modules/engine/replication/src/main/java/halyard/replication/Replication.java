@@ -6,7 +6,9 @@ import halyard.journal.StateFile;
 import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
+import halyard.replication.sbe.AdvanceDecoder;
 import halyard.replication.sbe.Bool;
+import halyard.replication.sbe.EntriesDecoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.PeerHelloDecoder;
 import halyard.replication.sbe.Role;
@@ -36,6 +38,7 @@ public final class Replication {
     private final Peer[] peers;
     private final PeerLinks links;
     private final Intake intake;
+    private final Steadiness steadiness;
     private final Ballot ballot;
     private final Campaign campaign;
     private final Backing backing;
@@ -77,6 +80,7 @@ public final class Replication {
                 timeouts,
                 new AgreedClock(loop, peers));
         intake = new Intake(self);
+        steadiness = new Steadiness(self, peers, intake, timeouts);
         keepers = new KeeperLinks(venue.id(), shard, loop, timeouts);
         pledges = new Pledges(self, peers, keepers, timeouts, loop, this::hangUp);
         ballot = new Ballot(self, pledges, timeouts, loop);
@@ -116,6 +120,16 @@ public final class Replication {
     public static boolean isPeerHello(DirectBuffer frame) {
         var first = new MessageHeaderDecoder().wrap(frame, 0);
         return first.schemaId() == PeerHelloDecoder.SCHEMA_ID && first.templateId() == PeerHelloDecoder.TEMPLATE_ID;
+    }
+
+    /** Whether a frame has only a peer's batches or offsets, and so needs no {@link #decide}. */
+    public static boolean isRoutine(DirectBuffer frame) {
+        if (frame.capacity() < MessageHeaderDecoder.ENCODED_LENGTH
+                || frame.getShort(MessageHeaderDecoder.schemaIdEncodingOffset()) != EntriesDecoder.SCHEMA_ID) {
+            return false;
+        }
+        int template = frame.getShort(MessageHeaderDecoder.templateIdEncodingOffset());
+        return template == EntriesDecoder.TEMPLATE_ID || template == AdvanceDecoder.TEMPLATE_ID;
     }
 
     /** Takes over a link that began with a peer's hello, or throws {@link MalformedDataException}. */
@@ -464,6 +478,7 @@ public final class Replication {
         lastTurnNs = nowNs;
         self.clock.compare(nowNs);
         self.disk.watch(nowNs, self.proposedTo != null);
+        outbox.review(nowNs);
         if (standsAside()) {
             journal.deferNotes(false);
             keepers.work(nowNs);
@@ -498,7 +513,24 @@ public final class Replication {
             caughtUp = Math.min(self.matched, journal.synced()) >= endAtRecovery;
         }
         divergence.judgeOwnState(nowNs, startNs);
-        journal.deferNotes(isElectionUnderWay(nowNs));
+        boolean elects = isElectionUnderWay(nowNs);
+        journal.deferNotes(elects);
+        steadiness.review(caughtUp && !elects, backing.followed(), nowNs);
+    }
+
+    /** See {@link Steadiness}. */
+    public boolean isSteady(long nowNs) {
+        return steadiness.holds(nowNs) && !standsAside();
+    }
+
+    /** All that {@link #decide} must do in every turn, while it {@linkplain #isSteady is steady}. */
+    public void advanceFinality(long matchedOffset) {
+        self.matched = matchedOffset;
+        if (isPrimary()) {
+            Finality.advanceAsPrimary(self, peers[0], peers[1]);
+        } else {
+            backing.advanceFinality();
+        }
     }
 
     private boolean isElectionUnderWay(long nowNs) {
@@ -534,7 +566,7 @@ public final class Replication {
         }
         self.disk.watch(nowNs, self.proposedTo != null);
         deadline = Math.min(deadline, nowNs + untilSilenceMatters(self.silenceNs(nowNs)));
-        return Math.min(deadline, outbox.send(nowNs, self.matched, marks));
+        return Math.min(deadline, outbox.send(nowNs, isSteady(nowNs), marks));
     }
 
     /** For the middle of a long turn. It decides nothing. */

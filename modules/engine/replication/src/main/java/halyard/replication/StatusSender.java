@@ -1,6 +1,7 @@
 package halyard.replication;
 
 import halyard.journal.Journal;
+import halyard.replication.sbe.AdvanceEncoder;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.Role;
@@ -9,9 +10,10 @@ import halyard.runtime.Link;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Tells one peer this replica's standing: at once when something that it acts on changes, and as a heartbeat. */
+/** Tells one peer this replica's standing: at once when something that it acts on changes, and as a heartbeat. See {@link Steadiness}. */
 final class StatusSender {
     private static final int LENGTH = MessageHeaderEncoder.ENCODED_LENGTH + StatusEncoder.BLOCK_LENGTH;
+    private static final int ADVANCE_LENGTH = MessageHeaderEncoder.ENCODED_LENGTH + AdvanceEncoder.BLOCK_LENGTH;
     private static final int MAX_BACKLOG = 1 << 20;
 
     private final Standing self;
@@ -23,10 +25,16 @@ final class StatusSender {
     private final UnsafeBuffer whole = new UnsafeBuffer(new byte[LENGTH]);
     private final StatusEncoder triggers = new StatusEncoder().wrapAndApplyHeader(next, 0, new MessageHeaderEncoder());
     private final StatusEncoder rest = new StatusEncoder().wrap(whole, MessageHeaderEncoder.ENCODED_LENGTH);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final AdvanceEncoder advance = new AdvanceEncoder();
     private long dueNs;
     private long repeatDueNs;
     private boolean hasSpoken;
+    private boolean isCurrent;
+    private boolean toldRelaxed;
     private long finalToAnnounce;
+    private long toldFinal;
+    private long toldSynced;
 
     StatusSender(Standing self, Peer peer, Timeouts timeouts, BacklogMemory backlogs) {
         parcelRoom = backlogs.roomBeyond(self.journal.memory());
@@ -40,18 +48,24 @@ final class StatusSender {
         dueNs = 0;
     }
 
+    /** Says that more than offsets may have changed. */
+    void doubt() {
+        isCurrent = false;
+    }
+
+    /** Whether {@link #advance} will do, in place of {@link #begin} and {@link #send}. */
+    boolean isCurrent(boolean relaxed, long nowNs) {
+        return isCurrent && relaxed == toldRelaxed && nowNs < dueNs;
+    }
+
     long dueNs() {
         return dueNs;
     }
 
     /** Fills in the fields whose change is worth a message. The caller adds its own, and then calls {@link #send}. */
-    StatusEncoder begin(long nowNs, Role shownRole) {
+    StatusEncoder begin(long nowNs, Role shownRole, boolean relaxed) {
         Journal journal = self.journal;
-        boolean leading = shownRole == Role.PRIMARY;
-        // A backup works out for itself what is final on its own disk and the primary's.
-        if (leading && Math.min(peer.said.synced(), self.countedSync()) < journal.knownFinal()) {
-            finalToAnnounce = journal.knownFinal();
-        }
+        toldRelaxed = relaxed;
         self.life.describe(triggers, peer);
         self.runs.describe(triggers, peer);
         return triggers.role(shownRole)
@@ -66,8 +80,7 @@ final class StatusSender {
                 .nonceHeard(peer.said.nonce())
                 .readRound(self.readRound)
                 .readRoundHeard(peer.said.readRound())
-                .knownFinal(finalToAnnounce)
-                .synced(leading || peer.leads(self.epoch) ? self.countedSync() : 0)
+                .relaxed(flag(relaxed))
                 .startRecordEnd(self.startRecordEnd)
                 .campaign(self.campaign)
                 .successor((short) self.successor)
@@ -80,23 +93,24 @@ final class StatusSender {
                 .waived((short) self.waived);
     }
 
-    void send(Link link, long nowNs, long offeredFrom, long received, long matched, StateMarks marks) {
-        if (nowNs < dueNs && Arrays.equals(next.byteArray(), last.byteArray())) {
+    void send(Link link, long nowNs, long offeredFrom, long received, boolean isSteady, StateMarks marks) {
+        isCurrent = nowNs < dueNs && Arrays.equals(next.byteArray(), last.byteArray());
+        if (!haveOffsetsMoved() && isCurrent) {
+            return;
+        }
+        if (isCurrent && isSteady) {
+            advance(link, received);
             return;
         }
         dueNs = nowNs + timeouts.heartbeatNs();
         if (link.backlog() > MAX_BACKLOG) {
             return;
         }
+        isCurrent = true;
         last.putBytes(0, next, 0, LENGTH);
         whole.putBytes(0, next, 0, LENGTH);
         rest.silenceNs(self.silenceNs(nowNs))
                 .journalStart(offeredFrom)
-                .journalEnd(self.journal.end())
-                .knownFinal(self.journal.knownFinal())
-                .received(received)
-                .appendLimit(self.journal.appendLimit())
-                .matched(matched)
                 .diskWaitNs(self.disk.waitNs())
                 .gateways(self.gateways)
                 .parcelsTaken(peer.parcelsTaken)
@@ -106,7 +120,50 @@ final class StatusSender {
                 .markDigest(marks.digest())
                 .restDigest(marks.restDigest());
         self.capacities.describe(rest);
+        describeOffsets(received);
         write(link);
+    }
+
+    /** Sends only the offsets, if one that the peer acts on has moved. */
+    void advance(Link link, long received) {
+        if (hasSpoken && haveOffsetsMoved() && link.backlog() <= MAX_BACKLOG) {
+            describeOffsets(received);
+            advance.wrapAndApplyHeader(link.claim(ADVANCE_LENGTH), 0, header)
+                    .journalEnd(self.journal.end())
+                    .knownFinal(self.journal.knownFinal())
+                    .synced(toldSynced)
+                    .received(received)
+                    .appendLimit(self.journal.appendLimit())
+                    .matched(self.matched);
+            link.commit(ADVANCE_LENGTH);
+        }
+    }
+
+    private boolean haveOffsetsMoved() {
+        // A backup works out for itself what is final on its own disk and the primary's.
+        if (leadsOpenly() && Math.min(peer.said.synced(), self.countedSync()) < self.journal.knownFinal()) {
+            finalToAnnounce = self.journal.knownFinal();
+        }
+        return finalToAnnounce != toldFinal || syncedToTell() != toldSynced;
+    }
+
+    private void describeOffsets(long received) {
+        toldFinal = finalToAnnounce;
+        toldSynced = syncedToTell();
+        rest.journalEnd(self.journal.end())
+                .knownFinal(self.journal.knownFinal())
+                .synced(toldSynced)
+                .received(received)
+                .appendLimit(self.journal.appendLimit())
+                .matched(self.matched);
+    }
+
+    private long syncedToTell() {
+        return leadsOpenly() || peer.leads(self.epoch) ? self.countedSync() : 0;
+    }
+
+    private boolean leadsOpenly() {
+        return self.role == Role.PRIMARY && self.proposedTo == null;
     }
 
     /** Says again what it last said on this link, if a heartbeat is overdue. The peer fares as if that had been held up. */

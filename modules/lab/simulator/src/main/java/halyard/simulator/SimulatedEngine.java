@@ -86,7 +86,7 @@ final class SimulatedEngine {
         stopping.wake();
         awaitStep(stopping, () -> leading.stream().allMatch(each -> each.phase() == Phase.BACKUP), () -> {
             if (stopping.isAlive()) {
-                running.forEach(each -> each.pledges().leave());
+                running.forEach(ShardReplica::leave);
                 stopping.wake();
             }
             awaitStep(

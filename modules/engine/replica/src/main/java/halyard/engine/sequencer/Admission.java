@@ -112,6 +112,10 @@ public final class Admission implements MatcherView.Answers {
         }
     }
 
+    public boolean holdsAttempts() {
+        return !held.isEmpty();
+    }
+
     /** Returns the next deadline. */
     public long work(long nowNs) {
         // Open too early, it would hold every attempt until it expired, and use up its sessions' grace periods.

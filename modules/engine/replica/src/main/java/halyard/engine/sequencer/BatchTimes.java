@@ -14,7 +14,8 @@ public final class BatchTimes {
     private final Loop loop;
     private final Journal journal;
     private final Replication replication;
-    // Each stretch of the journal is its end, its length and when it was noted. An unmatched one also has its stamp.
+    // Each stretch of the journal is its end, its length and when it was noted. An unmatched one also has when it was
+    // stamped.
     private final LongArrayQueue unsynced = new LongArrayQueue();
     private final LongArrayQueue unmatched = new LongArrayQueue();
     private long notedEnd;
@@ -26,27 +27,28 @@ public final class BatchTimes {
         notedEnd = journal.end();
     }
 
-    void follow(long matchedOffset) {
+    void follow(long matchedOffset, long nowNs) {
         if (journal.end() < notedEnd) {
             unsynced.clear();
             notedEnd = journal.end();
         } else if (journal.end() > notedEnd && unsynced.size() < MAX_UNSYNCED_WORDS) {
-            note(unsynced, journal.end(), journal.end() - notedEnd, loop.recentNanoTime());
+            note(unsynced, journal.end(), journal.end() - notedEnd, nowNs);
             notedEnd = journal.end();
         }
         while (!unsynced.isEmpty() && unsynced.peekLong() <= journal.synced()) {
-            timeOldest(unsynced, AckStage.SYNC);
+            timeOldest(unsynced, AckStage.SYNC, nowNs);
         }
         while (!unmatched.isEmpty() && unmatched.peekLong() <= matchedOffset) {
-            long length = timeOldest(unmatched, AckStage.MATCH);
-            timeSince(unmatched.pollLong(), AckStage.STAMP_TO_MATCHED, length);
+            long length = timeOldest(unmatched, AckStage.MATCH, nowNs);
+            loop.time(AckStage.STAMP_TO_MATCHED, replication.isPrimary(), nowNs - unmatched.pollLong(), length);
         }
     }
 
-    void onFinal(long end, int length, long stampMicros) {
-        timeSince(stampMicros, AckStage.STAMP_TO_FINAL, length);
-        note(unmatched, end, length, loop.nanoTime());
-        unmatched.addLong(stampMicros);
+    void onFinal(long end, int length, long stampMicros, long nowNs) {
+        long ageNs = (loop.wallMicros() - stampMicros) * 1000;
+        loop.time(AckStage.STAMP_TO_FINAL, replication.isPrimary(), ageNs, length);
+        note(unmatched, end, length, nowNs);
+        unmatched.addLong(nowNs - ageNs);
     }
 
     private static void note(LongArrayQueue stretches, long end, long length, long nowNs) {
@@ -56,14 +58,10 @@ public final class BatchTimes {
     }
 
     /** Returns its length. */
-    private long timeOldest(LongArrayQueue stretches, AckStage stage) {
+    private long timeOldest(LongArrayQueue stretches, AckStage stage, long nowNs) {
         stretches.pollLong();
         long length = stretches.pollLong();
-        loop.time(stage, replication.isPrimary(), loop.nanoTime() - stretches.pollLong(), length);
+        loop.time(stage, replication.isPrimary(), nowNs - stretches.pollLong(), length);
         return length;
-    }
-
-    private void timeSince(long stampMicros, AckStage stage, long length) {
-        loop.time(stage, replication.isPrimary(), (loop.wallMicros() - stampMicros) * 1000, length);
     }
 }

@@ -187,6 +187,11 @@ public final class Controls {
         return leases;
     }
 
+    /** Whether {@link #work} has only its deadline to wait for. */
+    public boolean isIdle() {
+        return commands.isEmpty() && firmRequests.isEmpty() && answers.isEmpty() && matcher.sweepEntries.isEmpty();
+    }
+
     /** Returns the next deadline. */
     public long work(long nowNs) {
 

@@ -76,8 +76,12 @@ public final class Credits {
         return batches.attempts() - ahead + lookupsUnseen;
     }
 
+    public boolean mayOweAStep() {
+        return mayOweAStep;
+    }
+
     /** Releases all but a backlog. Less than a step goes only {@code withRemainders}, to spare messages. */
-    void release(long backlog, boolean withRemainders) {
+    public void release(long backlog, boolean withRemainders) {
         int least = withRemainders ? 1 : step;
         boolean any = false;
         while ((mayOweAStep || withRemainders) && owed - backlog >= least) {

@@ -19,6 +19,10 @@ final class FinalAnswers {
         waiting.add(new Answer(sequencer.end(), onFinal, onEpochEnded));
     }
 
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
     /** Returns whether any still wait. */
     boolean work() {
         while (!waiting.isEmpty() && waiting.getFirst().journalEnd <= matcher.offset()) {

@@ -4,8 +4,10 @@ import halyard.book.SessionRows;
 import halyard.book.SessionRows.Column;
 import halyard.orders.Control;
 import halyard.orders.Generation;
+import halyard.orders.SessionKey;
 import halyard.orders.SessionValue;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,16 @@ final class Holders {
     /** A resume may have lost this many of a session's logons, and its next program still outranks them. */
     private static final long RANKS_PER_ERA = 1 << 18;
 
+    private static final int CACHED_SESSIONS = 1 << 12;
+    /** Spreads the firms, and keeps each one's sessions together. */
+    private static final int FIRM_STRIDE = 2531;
+
+    private static final long NO_SESSION = -1;
+
     private final Members members;
+    /** Pairs of a session and its generation. The matcher writes a session's row for every report, so reading that is dear. */
+    private final long[] cache = new long[2 * CACHED_SESSIONS];
+
     private final Int2ObjectHashMap<Holding> unmatched = new Int2ObjectHashMap<>();
     private final ArrayDeque<Holding> inOrder = new ArrayDeque<>();
     private @Nullable SessionRows matched;
@@ -47,6 +58,7 @@ final class Holders {
 
     Holders(Members members) {
         this.members = members;
+        Arrays.fill(cache, NO_SESSION);
     }
 
     void reset(SessionRows rows, int era) {
@@ -54,6 +66,7 @@ final class Holders {
         matched = rows;
         unmatched.clear();
         inOrder.clear();
+        Arrays.fill(cache, NO_SESSION);
     }
 
     Standing standingOf(int session, long generation) {
@@ -65,6 +78,19 @@ final class Holders {
     }
 
     long generationOf(int session) {
+        int at = cachedAt(session);
+        if (cache[at] != session) {
+            cache[at] = session;
+            cache[at + 1] = findGeneration(session);
+        }
+        return cache[at + 1];
+    }
+
+    private static int cachedAt(int session) {
+        return 2 * ((session + SessionKey.firm(session) * FIRM_STRIDE) & (CACHED_SESSIONS - 1));
+    }
+
+    private long findGeneration(int session) {
         Holding holding = unmatched.isEmpty() ? null : unmatched.get(session);
         return holding != null ? holding.generation : read(session, Column.GENERATION);
     }
@@ -158,6 +184,7 @@ final class Holders {
     private void keep(Holding holding) {
         unmatched.put(holding.session, holding);
         inOrder.add(holding);
+        cache[cachedAt(holding.session)] = NO_SESSION;
     }
 
     /** The matcher writes a generation last, so one that is read first comes with its position. */

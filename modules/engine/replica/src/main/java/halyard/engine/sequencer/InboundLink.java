@@ -162,6 +162,9 @@ public final class InboundLink implements LinkHandler {
             return;
         }
         heardNs = desk.loop.nanoTime();
+        if (!Request.isSubmits(frame)) {
+            desk.arrivals.admit(heardNs);
+        }
         boolean more = true;
         for (boolean first = true; more; first = false) {
             long writesBefore = desk.sequencer.writesBegun();
@@ -172,10 +175,11 @@ public final class InboundLink implements LinkHandler {
                     throw e; // Not the caller's fault, and half applied.
                 }
                 desk.arrivals.discard();
+                desk.arrivals.admit(heardNs);
                 Request.refuse(e, replies, desk.loop);
                 return;
             }
-            desk.arrivals.admit(heardNs); // Outside the try: its failures must stop the replica.
+            desk.arrivals.admitIfFull(heardNs); // Outside the try: its failures must stop the replica.
         }
     }
 

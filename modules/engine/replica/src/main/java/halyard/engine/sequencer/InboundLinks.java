@@ -81,6 +81,11 @@ public final class InboundLinks {
         return inboundLink;
     }
 
+    /** Whether {@link #work} has only credit to send until its deadline. */
+    public boolean isIdle() {
+        return !needsVisit;
+    }
+
     /** Sends the credit and the statuses that are due. Returns the next deadline. */
     public long work(Phase current, boolean diskIsStuck, long backlog, long nowNs, long ownPauseNs) {
         boolean hasChanged = current != phase || desk.replication().epoch() != epoch;

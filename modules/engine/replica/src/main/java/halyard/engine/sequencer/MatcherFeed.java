@@ -32,8 +32,8 @@ public final class MatcherFeed {
         mostAhead = BATCHES_AHEAD * journal.maxBatch();
     }
 
-    public void work(long matchedOffset) {
-        times.follow(matchedOffset);
+    public void work(long matchedOffset, long nowNs) {
+        times.follow(matchedOffset, nowNs);
         sent = Math.max(sent, matchedOffset);
         // The journal starts beyond that only when the matcher has jumped to a checkpoint, and its progress is on the
         // way.
@@ -49,7 +49,7 @@ public final class MatcherFeed {
             int length = Batch.length(reader.buffer(), batch);
             add(batch, length);
             sent += length;
-            times.onFinal(sent, length, Batch.timeMicros(reader.buffer(), batch));
+            times.onFinal(sent, length, Batch.timeMicros(reader.buffer(), batch), nowNs);
         }
         endMessage();
         batches.flush();

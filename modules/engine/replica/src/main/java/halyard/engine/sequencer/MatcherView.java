@@ -213,6 +213,16 @@ public final class MatcherView {
         }
     }
 
+    /** Counts the news that is neither progress, an answer nor a frame. */
+    public long rareNews() {
+        return news.tasksRun();
+    }
+
+    /** Whether a socket has yet to take some of its frames. */
+    public boolean awaitsSockets() {
+        return !unsettled.isEmpty();
+    }
+
     /** Takes what the matcher has sent, and sends its frames on. Returns whether more may be waiting. */
     public boolean read(Answers answers, Pulse pulse, long nowNs) {
         int budget = BYTES_A_TURN;
@@ -230,7 +240,7 @@ public final class MatcherView {
                 answers.onMeanings(message.getLong(0), ofReference, ofRoot);
             } else if (tag == Crossing.SET_ASIDE) {
                 answers.onSetAside(message.getLong(0), nowNs);
-            } else if (links.containsKey(tag)) {
+            } else {
                 passOn(message, links.get(tag));
             }
             if (count % MESSAGES_A_PULSE == 0) {
@@ -246,7 +256,10 @@ public final class MatcherView {
         return budget <= 0;
     }
 
-    private void passOn(DirectBuffer frame, RelayedLink link) {
+    private void passOn(DirectBuffer frame, @Nullable RelayedLink link) {
+        if (link == null) {
+            return;
+        }
         if (link.isSettled()) {
             unsettled.add(link);
         }

@@ -25,6 +25,7 @@ public final class Room {
     private final WorkRoom work;
     private final DoubtfulDates dates;
     private final long bytesBeyondCancels;
+    private long ordersOfShard;
     private boolean disksAreLow;
     private long cancelRoomBytes;
     private @Nullable RejectCause barToOrders;
@@ -63,22 +64,28 @@ public final class Room {
         }
     }
 
-    /** Call it each turn and before an epoch's first {@link #refusal}, when all that was admitted is in the journal. */
+    /** Call it in each review and before an epoch's first {@link #refusal}, when all that was admitted is in the journal. */
     public void refresh() {
         // Only the matcher reads an era's start record, so until then it may be one that bars orders.
         boolean knowsEra = census.era() == Era.of(replication.epoch());
         barToOrders = !knowsEra ? RejectCause.NO_PRIMARY : census.barsOrders() ? RejectCause.RECOVERING : null;
         replication.capacities().setOpenOrders(census.openOrders());
-        books.refresh(journal.end(), replication.capacities().ordersOfShard());
-        work.refresh(journal.end());
-        if (dates.refresh(replication.isPrimary(), loop.recentNanoTime())) {
-            loop.log(dates.alarm());
-        }
+        ordersOfShard = replication.capacities().ordersOfShard();
+        followMatcher();
         disksAreLow = replication.lacksTwoDisksWithRoom();
         if (disksAreLow) {
             cancelRoomBytes = replication.capacities().cancelRoomOfTwoDisks();
         } else {
             cancels.clear();
+        }
+    }
+
+    /** The part of {@link #refresh} that every turn needs. */
+    public void followMatcher() {
+        books.refresh(journal.end(), ordersOfShard);
+        work.refresh(journal.end());
+        if (dates.refresh(replication.isPrimary(), loop.recentNanoTime())) {
+            loop.log(dates.alarm());
         }
     }
 

@@ -340,7 +340,8 @@ public final class Sequencer {
         }
     }
 
-    private void followMatcher() {
+    /** All that {@link #work} must do in every turn, while it stays ready. */
+    public void followMatcher() {
         room.work().setClock(replication.stamps().microsAt(loop.nanoTime()));
         unmatched.advance(journal.knownFinal(), matcher.offset());
         holders.onMatched(matcher.progress.position);

@@ -66,6 +66,10 @@ public final class SessionWrites {
         return room.admitsSessionValue(firm);
     }
 
+    public boolean isIdle() {
+        return messages.isEmpty();
+    }
+
     /** Returns the next deadline. */
     public long work(long nowNs) {
         if (messages.isEmpty()) {
