@@ -68,7 +68,7 @@ final class PledgeLine {
 
     /** Whether there is nothing to hold, to answer or to take back. */
     boolean isIdle() {
-        return held == 0 && said.stepRaw() == PledgeStep.NONE.value() && !hasSentAnything;
+        return held == 0 && said.stepRaw() == PledgeStep.NONE.value() && !isShunning() && !hasSentAnything;
     }
 
     void onHeard(long nowNs) {

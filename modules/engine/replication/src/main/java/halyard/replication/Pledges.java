@@ -223,6 +223,7 @@ public final class Pledges {
         }
         PledgeEncoder message = line.begin()
                 .shuns(StatusSender.flag(shuns(peer)))
+                .lifeHeard(line.isShunning() ? witness.peerLife(peer.site.ordinal()) : Witness.NO_LIFE)
                 .leaving(StatusSender.flag(leaving))
                 .released(line.said.step() == PledgeStep.END && line.held == 0 ? line.said.pledge() : 0);
         if (peer.heard) { // Only then is it known not to be a new tenant.
@@ -333,7 +334,9 @@ public final class Pledges {
 
     private void reviewWitnessed(long nowNs) {
         boolean isThirdBack = otherThan(holder).isPresent(nowNs);
-        if (isThirdBack && self.life.isForgottenBy(holder.peer)) {
+        long thirdHeard = otherThan(holder).said.lifeHeard();
+        boolean isRefuted = thirdHeard != Witness.NO_LIFE && thirdHeard != witness.life();
+        if (isThirdBack && (isRefuted || self.life.isForgottenBy(holder.peer))) {
             self.life.giveUpClaim();
         }
         if (self.isSound()) {

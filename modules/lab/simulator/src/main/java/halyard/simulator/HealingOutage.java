@@ -88,7 +88,10 @@ final class HealingOutage {
             case FAILED_WRITE -> {
                 machines.forEach(machine -> machine.failDisk(random.nextBoolean()));
                 trade.accept(holder);
-                awaitEndOf(machines);
+                // The failure may strike a file that the process can do without.
+                venue.world.runUntil(() -> machines.stream().noneMatch(SimulatedReplica::isUp), SECOND);
+                machines.forEach(machine -> machine.disk.disarmFailures());
+                machines.forEach(SimulatedReplica::losePower);
             }
         }
         venue.world.runFor(random.nextLong(1L << random.nextInt(20, 32)));

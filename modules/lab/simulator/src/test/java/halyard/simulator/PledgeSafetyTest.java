@@ -115,6 +115,7 @@ final class PledgeSafetyTest extends PledgeScenario {
         runUntilLogged(north, "promises epoch 5");
         world.runFor(45 * MS);
 
+        network.resetLinksOf(south.loop()); // Or North's new run number would reach West, and expose its vote.
         isolate(west);
         north.tamperUnderWitness(FakeDisk::wipe);
         join(north, south);

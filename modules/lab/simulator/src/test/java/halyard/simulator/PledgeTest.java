@@ -118,6 +118,7 @@ final class PledgeTest extends PledgeScenario {
         endKeeperOf(south);
         isolate(west);
         world.runFor(SECOND);
+        network.keepLastFrames();
         south.failDisk(true);
         send(north, 1);
         runUntil("South's stop", SECOND, () -> !south.isUp());
@@ -153,6 +154,24 @@ final class PledgeTest extends PledgeScenario {
         reboot(south);
 
         trade(north, 1);
+    }
+
+    @Test
+    void aLeftMachineHealsThoughItsWitnessIsPledgedToTheSiteThatIsAway() {
+        DiskTampering disks = newDisks();
+        isolate(west);
+        world.runFor(SECOND);
+        stopCleanly(south);
+        disks.move(south);
+        healAndSettle();
+        isolate(north);
+        awaitPledges(south, west);
+
+        disks.move(south);
+        south.startIfDown();
+
+        awaitRecovery(south);
+        trade(west, 1);
     }
 
     @Test
