@@ -76,7 +76,7 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
     async def test_a_restarted_program_with_the_same_ids_and_tags_hears_of_repeats(self) -> None:
         repeats = []
         for session in (73, 73, 74):
-            with mock.patch("secrets.randbelow", return_value=0):
+            with mock.patch("halyard.outbox.secrets", randbelow=lambda _: 0):
                 client = self.client(1, session)
             async with client:
                 repeats.append((await client.new(720, "I0039", "buy", 1, 1, client_id="same")).repeat)
