@@ -1,6 +1,5 @@
 package halyard.engine;
 
-import halyard.engine.matcher.MatchingStage;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.ForwardingLoop;
@@ -19,7 +18,6 @@ import org.agrona.DirectBuffer;
 final class MatcherFuse implements ForwardingLoop {
     private final Loop loop;
     private final Consumer<RuntimeException> onBlown;
-    private volatile Runnable stir = () -> {};
     private boolean isBlown;
 
     MatcherFuse(Loop loop, Consumer<RuntimeException> onBlown) {
@@ -27,9 +25,7 @@ final class MatcherFuse implements ForwardingLoop {
         this.onBlown = onBlown;
     }
 
-    /** The stage is stirred by whatever asks this loop for a turn, or is called back by it. */
-    Duty around(MatchingStage duty) {
-        stir = duty::stir;
+    Duty around(Duty duty) {
         return nowNs -> {
             try {
                 return isBlown ? Long.MAX_VALUE : duty.work(nowNs);
@@ -43,12 +39,6 @@ final class MatcherFuse implements ForwardingLoop {
     @Override
     public Loop loop() {
         return loop;
-    }
-
-    @Override
-    public void wake() {
-        stir.run();
-        loop.wake();
     }
 
     @Override
@@ -91,7 +81,6 @@ final class MatcherFuse implements ForwardingLoop {
     }
 
     private void run(Runnable step) {
-        stir.run();
         try {
             if (!isBlown) {
                 step.run();

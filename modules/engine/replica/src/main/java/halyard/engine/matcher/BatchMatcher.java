@@ -41,7 +41,7 @@ public final class BatchMatcher {
         /** Follows a control, a notice or an epoch's start. */
         default void noteControl() {}
 
-        /** Follows the note of each entry's own action. */
+        /** Follows the note of some actions. */
         default void notePosition(int startInBlock, long position) {}
 
         void onBlock(DirectBuffer block, int length, long historyOffset);
@@ -59,7 +59,6 @@ public final class BatchMatcher {
     private final Result result = new Result();
     private final GroupWriter writer;
     private @Nullable MatchedState current;
-    private long controlsMatched;
     private int groupSize;
     private int matchedOfGroup;
 
@@ -93,7 +92,6 @@ public final class BatchMatcher {
             events.epochStart(Batch.positionsInDoubt(buffer, batch));
             sink.noteControl();
             state.startEpoch(buffer, batch);
-            controlsMatched++;
         }
         state.setClock(Batch.timeMicros(buffer, batch));
         writer.beginBatch(state);
@@ -102,7 +100,6 @@ public final class BatchMatcher {
             if (matchedOfGroup < groupSize) {
                 at = matchGroup(state, end, Batch.timeMicros(buffer, batch));
             } else if (Control.isNext(entries.wrap(buffer, at, end - at))) {
-                controlsMatched++;
                 state.position++;
                 writer.begin(state.position);
                 controls.apply(
@@ -119,11 +116,6 @@ public final class BatchMatcher {
         state.journalChecksum = Batch.checksum(buffer, batch);
         state.journalEpoch = Batch.epoch(buffer, batch);
         state.journalMicros = state.featureLevel() < FeatureLevel.CUTS ? 0 : Batch.timeMicros(buffer, batch);
-    }
-
-    /** Goes up with each entry that is no action. */
-    long controlsMatched() {
-        return controlsMatched;
     }
 
     /** Goes on into later batches, up to the first entry that is no action. */

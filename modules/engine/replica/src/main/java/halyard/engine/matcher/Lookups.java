@@ -77,10 +77,6 @@ final class Lookups {
         return ended;
     }
 
-    boolean isIdle() {
-        return seen == ended;
-    }
-
     /** It may not be looked at until {@link #work}. */
     void take(DirectBuffer message) {
         Lookup question = spare.isEmpty() ? new Lookup() : spare.removeLast();

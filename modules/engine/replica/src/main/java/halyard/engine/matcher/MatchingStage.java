@@ -28,9 +28,6 @@ public final class MatchingStage implements Duty {
 
     private static final int SLICES_A_TURN = 8;
 
-    /** Turns that only match actions, or answer from memory, leave the chores for up to this long, unless something stirs them. */
-    private static final long CHORES_EVERY_NS = 50_000_000;
-
     private final MatcherParts parts;
     private final ShardMatcher matcher;
     private final SequencerView sequencer;
@@ -52,8 +49,6 @@ public final class MatchingStage implements Duty {
     private @Nullable Sweeps reportedSweeps;
     private long reportedSweepChanges;
     private long turnNs;
-    private long choresByNs;
-    private volatile boolean isStirred;
 
     public MatchingStage(MatcherParts parts, Crossing crossing) {
         this.parts = parts;
@@ -82,11 +77,6 @@ public final class MatchingStage implements Duty {
 
     public SeedCheck seedCheck() {
         return seedCheck;
-    }
-
-    /** Something may have made a chore due, so the next turn does them. Safe from any thread. */
-    public void stir() {
-        isStirred = true;
     }
 
     public void onOpened(RelayedLink link) {
@@ -130,10 +120,8 @@ public final class MatchingStage implements Duty {
     @Override
     public long work(long nowNs) {
         turnNs = nowNs;
-        long offset = matcher.offset();
-        long controls = matcher.controlsMatched();
-        long questions = lookups.seen();
-        boolean more = !sequencer.standing().isDiskFull() && match();
+        boolean writes = !sequencer.standing().isDiskFull();
+        boolean more = writes && match();
         more |= readRequests();
         more |= lookups.work();
         excerptReads.work(nowNs);
@@ -145,33 +133,18 @@ public final class MatchingStage implements Duty {
             }
         }
         deadline = Math.min(deadline, matcher.queryScans().deadline(nowNs));
-        deadline = Math.min(deadline, ticker.work(nowNs));
-        boolean wasRoutine = (matcher.offset() != offset || lookups.seen() != questions)
-                && matcher.controlsMatched() == controls
-                && lookups.isIdle()
-                && matcher.hasExactHistory()
-                && !parts.history().isBackedUp();
-        if (wasRoutine && !isStirred && nowNs < choresByNs) {
-            report();
-            return more ? nowNs : Math.min(deadline, choresByNs);
-        }
-        isStirred = false;
-        long choresDeadline = doChores(nowNs);
-        choresByNs = Math.min(choresDeadline, nowNs + CHORES_EVERY_NS);
-        more |= !sequencer.standing().isDiskFull() && matcher.hasWork();
-        report();
-        return more ? nowNs : Math.min(deadline, choresDeadline);
-    }
 
-    /** Returns the next deadline. */
-    private long doChores(long nowNs) {
-        long deadline = Math.min(sweeper.work(nowNs), trailRestorer.work(nowNs));
-        deadline = Math.min(deadline, matcher.markIfQuiet(nowNs));
-        if (sequencer.standing().isDiskFull()) {
-            return Math.min(deadline, parts.history().makeRoom(nowNs));
+        deadline = Math.min(deadline, Math.min(sweeper.work(nowNs), trailRestorer.work(nowNs)));
+        deadline = Math.min(deadline, Math.min(ticker.work(nowNs), matcher.markIfQuiet(nowNs)));
+        if (!sequencer.standing().isDiskFull()) {
+            deadline = Math.min(deadline, Math.min(checkpoints.work(nowNs), catchup.work(nowNs)));
+            deadline = Math.min(deadline, parts.history().work(nowNs));
+            more |= matcher.hasWork();
+        } else {
+            deadline = Math.min(deadline, parts.history().makeRoom(nowNs));
         }
-        deadline = Math.min(deadline, Math.min(checkpoints.work(nowNs), catchup.work(nowNs)));
-        return Math.min(deadline, parts.history().work(nowNs));
+        report();
+        return more ? nowNs : deadline;
     }
 
     /** Returns whether more could be matched at once. */
@@ -204,7 +177,6 @@ public final class MatchingStage implements Duty {
     }
 
     private void onRequest(Follower follower, DirectBuffer frame) {
-        stir();
         follower.onRequest(frame);
         if (follower.isBusy() && !busyFollowers.contains(follower)) {
             busyFollowers.add(follower);

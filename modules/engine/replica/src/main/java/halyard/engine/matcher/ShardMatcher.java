@@ -92,10 +92,6 @@ public final class ShardMatcher implements BatchMatcher.Sink {
         return venueWork;
     }
 
-    long controlsMatched() {
-        return batches.controlsMatched();
-    }
-
     public Census census() {
         return census;
     }

@@ -34,12 +34,10 @@ final class Ticker {
     /** Returns the next deadline. */
     long work(long nowNs) {
         MatchedState state = matcher.state();
-        boolean leads = epoch != 0 && state.journalEpoch == epoch;
-        if (!leads || !state.books.needsTicks() || state.ticksInFlight > 0) {
-            return Long.MAX_VALUE;
-        }
         // Nothing may trade in a recovered era until an operator has opened it. The bar comes with the epoch's start.
-        if (state.books.rules().definitions().cuts().barring() != null) {
+        boolean leads = epoch != 0 && state.journalEpoch == epoch;
+        boolean isBarred = state.books.rules().definitions().cuts().barring() != null;
+        if (!leads || isBarred || !state.books.needsTicks() || state.ticksInFlight > 0) {
             return Long.MAX_VALUE;
         }
         if (nowNs < nextLookNs) {

@@ -116,10 +116,7 @@ public final class MatcherView {
     public void tell(Consumer<MatchingStage> task) {
         MatchingStage target = Objects.requireNonNull(stage);
         if (!hasStopped) {
-            requests.post(() -> {
-                target.stir();
-                task.accept(target);
-            });
+            requests.post(() -> task.accept(target));
         }
     }
 
