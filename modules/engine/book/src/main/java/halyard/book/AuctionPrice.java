@@ -1,7 +1,11 @@
 package halyard.book;
 
-import static halyard.book.Slab.NONE;
+import static halyard.book.memory.Slab.NONE;
 
+import halyard.book.records.Book;
+import halyard.book.records.Ladder;
+import halyard.book.records.Ladders;
+import halyard.book.records.Node;
 import halyard.orders.Action;
 import halyard.orders.Side;
 import java.util.function.IntToLongFunction;

@@ -1,7 +1,16 @@
 package halyard.book;
 
-import static halyard.book.Slab.NONE;
+import static halyard.book.memory.Slab.NONE;
 
+import halyard.book.markets.Market;
+import halyard.book.markets.Markets;
+import halyard.book.records.Book;
+import halyard.book.records.Ladder;
+import halyard.book.records.Ladders;
+import halyard.book.records.Order;
+import halyard.book.records.OrderTable;
+import halyard.book.resting.RestingOrders;
+import halyard.book.resting.UncrossPrefetcher;
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
 import halyard.orders.Corridor;

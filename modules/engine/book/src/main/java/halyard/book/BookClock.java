@@ -1,5 +1,9 @@
 package halyard.book;
 
+import halyard.book.markets.GuessedSteps;
+import halyard.book.markets.Markets;
+import halyard.book.markets.Protections;
+import halyard.book.markets.TimerShift;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Rules;
 

@@ -1,5 +1,24 @@
 package halyard.book;
 
+import halyard.book.markets.Market;
+import halyard.book.markets.Markets;
+import halyard.book.markets.ObeyedCommands;
+import halyard.book.markets.ObeyedRequests;
+import halyard.book.markets.Trips;
+import halyard.book.memory.BookMemory;
+import halyard.book.memory.Pages;
+import halyard.book.memory.SessionRows;
+import halyard.book.memory.Slab;
+import halyard.book.records.Book;
+import halyard.book.records.FirmOrderCounts;
+import halyard.book.records.Order;
+import halyard.book.resting.OrderFilter;
+import halyard.book.resting.OrderView;
+import halyard.book.resting.Prefetcher;
+import halyard.book.resting.RestingOrders;
+import halyard.book.risk.AccountPosition;
+import halyard.book.risk.PositionView;
+import halyard.book.weights.BookWeights;
 import halyard.orders.AccountRisk;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
@@ -36,10 +55,10 @@ import java.util.stream.Stream;
         "ReachabilityFenceUsage") // The fences keep the memory from being freed. Nothing is read after a throw.
 public final class Books {
     /** The most actions that {@link #prefetch} takes. */
-    public static final int PREFETCH_GROUP = 64;
+    public static final int PREFETCH_GROUP = Prefetcher.GROUP;
 
     /** The direct memory that the books take at worst, for each plain order of the most that they ever held. */
-    public static final int MOST_BYTES_AN_ORDER = 256;
+    public static final int MOST_BYTES_AN_ORDER = Pages.MOST_BYTES_AN_ORDER;
 
     private final Parts parts;
     private final Prefetcher prefetcher;

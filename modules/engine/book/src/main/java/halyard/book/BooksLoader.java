@@ -1,5 +1,16 @@
 package halyard.book;
 
+import halyard.book.memory.BookMemory;
+import halyard.book.memory.SessionRows;
+import halyard.book.memory.Slab;
+import halyard.book.records.Book;
+import halyard.book.records.Ladder;
+import halyard.book.records.Order;
+import halyard.book.records.OrderSort;
+import halyard.book.records.OrderTable;
+import halyard.book.resting.RestingOrders;
+import halyard.book.risk.AccountPosition;
+import halyard.book.risk.WideSum;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.MalformedDataException;

@@ -1,7 +1,11 @@
 package halyard.book;
 
-import static halyard.book.Slab.NONE;
+import static halyard.book.memory.Slab.NONE;
 
+import halyard.book.memory.Hashing;
+import halyard.book.records.Book;
+import halyard.book.records.Order;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.BustedOrders;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;

@@ -1,7 +1,16 @@
 package halyard.book;
 
-import static halyard.book.Slab.NONE;
+import static halyard.book.memory.Slab.NONE;
 
+import halyard.book.markets.Market;
+import halyard.book.markets.Protections;
+import halyard.book.markets.QuoteFences;
+import halyard.book.markets.Trips;
+import halyard.book.records.Book;
+import halyard.book.records.Order;
+import halyard.book.records.OrderIndex;
+import halyard.book.records.OrderTable;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
 import halyard.orders.MarketControl;

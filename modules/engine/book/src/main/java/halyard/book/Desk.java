@@ -1,7 +1,10 @@
 package halyard.book;
 
-import static halyard.book.Slab.NONE;
+import static halyard.book.memory.Slab.NONE;
 
+import halyard.book.markets.Market;
+import halyard.book.records.Book;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.CancelCause;
 import halyard.orders.CommandStep;
 import halyard.orders.MarketControl;

@@ -1,5 +1,9 @@
 package halyard.book;
 
+import halyard.book.markets.Market;
+import halyard.book.markets.Markets;
+import halyard.book.markets.Protections;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.Control;
 import halyard.orders.MarketControl;
 import halyard.orders.OrderTerms;
@@ -10,9 +14,6 @@ import java.util.random.RandomGenerator;
 
 /** Finds the ticks, draws and announcements that a primary owes the journal. It changes nothing in the books. */
 final class DueEntries {
-    /** A call's random extra is up to a quarter of its minimum, and at most this. */
-    private static final long MAX_EXTRA_MICROS = TimeUnit.SECONDS.toMicros(30);
-
     /** A new epoch goes on from the last entry, so this is the most of a running timer that a takeover can lose. */
     private static final long HEARTBEAT_MICROS = TimeUnit.SECONDS.toMicros(1);
 
@@ -32,10 +33,6 @@ final class DueEntries {
         resting = parts.resting();
         phases = parts.phases();
         protections = parts.protections();
-    }
-
-    static long maxExtraMicros(Market market) {
-        return Math.min(MAX_EXTRA_MICROS, market.minimumMicros / 4);
     }
 
     List<Control> next(long stampMicros, long doubtMicros, RandomGenerator random) {
@@ -60,7 +57,7 @@ final class DueEntries {
                 entries.add(new MarketControl.AnnounceState(market.instrument));
             }
             if (market.isInCall() && !market.isDrawn) {
-                long extraMicros = random.nextLong(maxExtraMicros(market) + 1);
+                long extraMicros = random.nextLong(market.maxExtraMicros() + 1);
                 entries.add(new MarketControl.DrawEnd(market.instrument, market.draw, extraMicros));
             }
             // A tick may uncross the book, with orders that may have expired.

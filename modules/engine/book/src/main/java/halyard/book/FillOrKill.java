@@ -1,7 +1,14 @@
 package halyard.book;
 
-import static halyard.book.Slab.NONE;
+import static halyard.book.memory.Slab.NONE;
 
+import halyard.book.markets.Market;
+import halyard.book.records.Book;
+import halyard.book.records.Ladder;
+import halyard.book.records.Node;
+import halyard.book.records.Order;
+import halyard.book.resting.RestingOrders;
+import halyard.book.resting.Survey;
 import halyard.orders.Action;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
@@ -11,8 +18,6 @@ import halyard.orders.Side;
  * after a long walk in vain that side of the book gets a {@link Survey}, which looks at each order only once.
  */
 final class FillOrKill {
-    static final int SHORT_WALK = 64;
-
     /** With more orders than this in a book, its quantity totals might have wrapped around. */
     private static final long MAX_ORDERS_FOR_EXACT_TOTALS = Long.MAX_VALUE / Action.MAX_QUANTITY;
 
@@ -54,7 +59,7 @@ final class FillOrKill {
             if (rank > furthest || (isOwn ? !passesOwn(action) : rank < nearest)) {
                 break;
             }
-            Survey survey = ++walked == SHORT_WALK ? resting.surveys().of(at) : null;
+            Survey survey = ++walked == Survey.SHORT_WALK ? resting.surveys().of(at) : null;
             if (survey != null) {
                 boolean fills = fillsBySurvey(survey, makers, nearest, furthest, action);
                 if (!fills || Book.orderCount(resting.book(action.instrument)) <= match.maxMeetings()) {
@@ -75,7 +80,7 @@ final class FillOrKill {
             }
             maker = resting.behind(at);
         }
-        if (needed > 0 && walked >= SHORT_WALK) {
+        if (needed > 0 && walked >= Survey.SHORT_WALK) {
             resting.surveys().begin(resting, resting.first(makers), walked);
         }
         return needed <= 0;

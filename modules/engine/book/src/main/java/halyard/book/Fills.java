@@ -1,5 +1,15 @@
 package halyard.book;
 
+import halyard.book.markets.Market;
+import halyard.book.markets.Protections;
+import halyard.book.markets.TermsTable;
+import halyard.book.records.Book;
+import halyard.book.records.Order;
+import halyard.book.records.OrderTable;
+import halyard.book.records.Peaks;
+import halyard.book.records.Trails;
+import halyard.book.resting.RestingOrders;
+import halyard.book.risk.Exposures;
 import halyard.orders.Fill;
 import halyard.orders.OrderDetails;
 import halyard.orders.Result;

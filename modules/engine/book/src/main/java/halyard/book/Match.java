@@ -1,5 +1,13 @@
 package halyard.book;
 
+import halyard.book.markets.Market;
+import halyard.book.markets.TermsTable;
+import halyard.book.records.Ladder;
+import halyard.book.records.Order;
+import halyard.book.records.OrderTable;
+import halyard.book.records.Peaks;
+import halyard.book.resting.RestingOrders;
+import halyard.book.resting.SweepPrefetcher;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Cut;

@@ -1,5 +1,7 @@
 package halyard.book;
 
+import halyard.book.markets.Protections;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.Rules;
 
 /** What the rules of one shard's books share. */

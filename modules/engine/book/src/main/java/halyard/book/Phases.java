@@ -1,5 +1,11 @@
 package halyard.book;
 
+import halyard.book.markets.Market;
+import halyard.book.markets.Markets;
+import halyard.book.records.Book;
+import halyard.book.records.Order;
+import halyard.book.records.OrderSort;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.CallKind;
 import halyard.orders.CancelCause;
 import halyard.orders.FeatureLevel;

@@ -1,7 +1,13 @@
 package halyard.book;
 
-import static halyard.book.Slab.NONE;
+import static halyard.book.memory.Slab.NONE;
 
+import halyard.book.markets.Market;
+import halyard.book.records.Book;
+import halyard.book.records.Ladder;
+import halyard.book.records.Order;
+import halyard.book.records.OrderTable;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.FeatureLevel;

@@ -1,5 +1,14 @@
 package halyard.book;
 
+import halyard.book.markets.Market;
+import halyard.book.markets.Markets;
+import halyard.book.markets.Protections;
+import halyard.book.markets.TermsTable;
+import halyard.book.records.Book;
+import halyard.book.records.Order;
+import halyard.book.resting.RestingOrders;
+import halyard.book.risk.Exposures;
+import halyard.book.risk.RiskLimits;
 import halyard.orders.AccountRisk;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;

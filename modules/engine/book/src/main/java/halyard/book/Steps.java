@@ -1,5 +1,9 @@
 package halyard.book;
 
+import halyard.book.records.Book;
+import halyard.book.records.Order;
+import halyard.book.records.OrderTable;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;

@@ -1,5 +1,7 @@
 package halyard.book;
 
+import halyard.book.memory.PageReserve;
+import halyard.book.resting.OrderFilter;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;

@@ -3,6 +3,8 @@ package halyard.book;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.book.resting.OrderFilter;
+import halyard.book.resting.OrderView;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;

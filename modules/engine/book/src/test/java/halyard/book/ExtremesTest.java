@@ -6,6 +6,10 @@ import static halyard.orders.Action.MAX_QUANTITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import halyard.book.memory.BookMemory;
+import halyard.book.records.Book;
+import halyard.book.records.Ladder;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;

@@ -5,6 +5,12 @@ import static halyard.orders.Action.MAX_QUANTITY;
 import static halyard.orders.TimeInForce.FOK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.memory.BookMemory;
+import halyard.book.memory.Slab;
+import halyard.book.records.Book;
+import halyard.book.records.Order;
+import halyard.book.resting.RestingOrders;
+import halyard.book.resting.Survey;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -28,7 +34,7 @@ class FillOrKillTest {
     private static final int DEPTH = 100_000;
     private static final int TAKERS = 2_000;
     private static final int MAKER = TAKERS + 1;
-    private static final int STEPS_AN_ORDER = 4 * FillOrKill.SHORT_WALK;
+    private static final int STEPS_AN_ORDER = 4 * Survey.SHORT_WALK;
 
     private final RestingOrders resting = new RestingOrders(1, BookMemory.UNBOUNDED);
     private final TestMarket market = new TestMarket(new Books(resting));

@@ -2,6 +2,10 @@ package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.memory.BookMemory;
+import halyard.book.resting.OrderFilter;
+import halyard.book.resting.RestingOrders;
+import halyard.book.resting.Survey;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.Corridor;
@@ -120,6 +124,6 @@ class FillOrKillWithTermsTest {
             assertThat(market.buy(TAKER, "k" + i, Action.MARKET_PRICE, quantity, TimeInForce.FOK).outcome)
                     .isEqualTo(Outcome.CANCELLED_UNFILLED);
         }
-        assertThat(resting.walked()).isLessThan(3L * DEPTH + 4L * TRIES * FillOrKill.SHORT_WALK);
+        assertThat(resting.walked()).isLessThan(3L * DEPTH + 4L * TRIES * Survey.SHORT_WALK);
     }
 }

@@ -2,6 +2,11 @@ package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.memory.BookMemory;
+import halyard.book.records.Book;
+import halyard.book.records.Ladder;
+import halyard.book.records.Ladders;
+import halyard.book.resting.RestingOrders;
 import halyard.orders.Action;
 import halyard.orders.Side;
 import java.lang.ref.Reference;

@@ -2,6 +2,8 @@ package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.markets.Market;
+import halyard.book.risk.WideSum;
 import halyard.orders.Action;
 import halyard.orders.CallKind;
 import halyard.orders.CancelCause;

@@ -48,7 +48,7 @@ class MatchingPropertyTest {
         assertThat(books.openOrderCount()).isEqualTo(resting);
     }
 
-    /** The other flows seldom fill enough orders at once to reach {@link SweepPrefetcher}. */
+    /** The other flows seldom fill enough orders at once to reach {@link halyard.book.resting.SweepPrefetcher}. */
     @Property(tries = 30)
     void aLargeSweepFillsAsInTheReferenceBook(@ForAll long seed) {
         var random = new SplittableRandom(seed);

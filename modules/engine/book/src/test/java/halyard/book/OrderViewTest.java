@@ -2,6 +2,8 @@ package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.resting.OrderFilter;
+import halyard.book.resting.OrderView;
 import halyard.orders.Action;
 import halyard.orders.OpenOrder;
 import halyard.orders.SessionKey;

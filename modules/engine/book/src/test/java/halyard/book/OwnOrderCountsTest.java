@@ -2,6 +2,7 @@ package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.weights.OwnOrderCounts;
 import org.junit.jupiter.api.Test;
 
 class OwnOrderCountsTest {

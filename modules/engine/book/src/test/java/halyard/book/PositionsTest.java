@@ -2,6 +2,7 @@ package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.risk.CountedFirms;
 import halyard.fakeruntime.KnownBug;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;

@@ -3,6 +3,7 @@ package halyard.book;
 import static halyard.orders.MarketControl.UNLIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.markets.Protections;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;

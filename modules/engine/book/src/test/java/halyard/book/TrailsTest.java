@@ -3,6 +3,7 @@ package halyard.book;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import halyard.book.resting.OrderFilter;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;

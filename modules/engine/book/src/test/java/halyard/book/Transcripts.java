@@ -1,5 +1,6 @@
 package halyard.book;
 
+import halyard.book.resting.OrderFilter;
 import halyard.orders.Action;
 import halyard.orders.BookChange;
 import halyard.orders.Fill;

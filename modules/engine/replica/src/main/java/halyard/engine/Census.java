@@ -1,8 +1,8 @@
 package halyard.engine;
 
-import halyard.book.BookWeights;
-import halyard.book.FirmOrderCounts;
-import halyard.book.SessionRows;
+import halyard.book.memory.SessionRows;
+import halyard.book.records.FirmOrderCounts;
+import halyard.book.weights.BookWeights;
 import halyard.engine.matcher.MatchedState;
 import halyard.orders.Era;
 

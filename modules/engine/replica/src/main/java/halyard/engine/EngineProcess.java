@@ -1,6 +1,6 @@
 package halyard.engine;
 
-import halyard.book.PageReserve;
+import halyard.book.memory.PageReserve;
 import halyard.journal.JournalDevice;
 import halyard.journal.NodeFolder;
 import halyard.journal.ReplicaIdentity;

@@ -1,6 +1,6 @@
 package halyard.engine;
 
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.engine.ShardLoop.News;
 import halyard.engine.checkpoint.OwnCheckpoint;
 import halyard.engine.matcher.MatchedState;

@@ -1,7 +1,7 @@
 package halyard.engine;
 
-import halyard.book.BookMemory;
-import halyard.book.OrderFilter;
+import halyard.book.memory.BookMemory;
+import halyard.book.resting.OrderFilter;
 import halyard.engine.checkpoint.CheckpointFile;
 import halyard.engine.matcher.BatchMatcher;
 import halyard.engine.matcher.MatchedState;

@@ -3,7 +3,7 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.engine.checkpoint.CheckpointFile;
 import halyard.engine.checkpoint.CheckpointWriter;
 import halyard.engine.matcher.MatchedState;

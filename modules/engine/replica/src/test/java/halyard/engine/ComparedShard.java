@@ -2,7 +2,7 @@ package halyard.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.book.OrderFilter;
+import halyard.book.resting.OrderFilter;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.events.PublicEvents;

@@ -3,8 +3,8 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import halyard.book.BookMemory;
 import halyard.book.Books;
+import halyard.book.memory.BookMemory;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.sequencer.BookRoom;
 import halyard.orders.Action;

@@ -2,7 +2,7 @@ package halyard.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.engine.checkpoint.CheckpointFile;
 import halyard.engine.checkpoint.OwnCheckpoint;
 import halyard.engine.matcher.MatchedState;

@@ -3,7 +3,7 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.SessionRecords;
 import halyard.fakeruntime.FakeWorld;

@@ -3,8 +3,8 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import halyard.book.OrderFilter;
-import halyard.book.OrderView;
+import halyard.book.resting.OrderFilter;
+import halyard.book.resting.OrderView;
 import halyard.orders.MarketControl;
 import halyard.referencebook.Script;
 import halyard.referencebook.random.Feature;

@@ -3,8 +3,8 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.Books;
-import halyard.book.OrderFilter;
-import halyard.book.OrderView;
+import halyard.book.resting.OrderFilter;
+import halyard.book.resting.OrderView;
 import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;

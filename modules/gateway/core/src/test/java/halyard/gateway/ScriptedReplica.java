@@ -1,7 +1,7 @@
 package halyard.gateway;
 
-import halyard.book.OrderFilter;
-import halyard.book.OrderView;
+import halyard.book.resting.OrderFilter;
+import halyard.book.resting.OrderView;
 import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;

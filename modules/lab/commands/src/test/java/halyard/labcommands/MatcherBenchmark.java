@@ -1,6 +1,6 @@
 package halyard.labcommands;
 
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.engine.matcher.BatchMatcher;
 import halyard.engine.matcher.MatchedState;
 import halyard.flow.FlowRow;

@@ -3,9 +3,9 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import halyard.book.BookMemory;
 import halyard.book.Books;
-import halyard.book.OrderFilter;
+import halyard.book.memory.BookMemory;
+import halyard.book.resting.OrderFilter;
 import halyard.engine.checkpoint.CheckpointFile;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.Sweep;

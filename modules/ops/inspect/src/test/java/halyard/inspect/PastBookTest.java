@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.book.Books;
-import halyard.book.OrderFilter;
+import halyard.book.resting.OrderFilter;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ByteWriter;

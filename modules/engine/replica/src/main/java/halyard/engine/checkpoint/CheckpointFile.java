@@ -1,8 +1,8 @@
 package halyard.engine.checkpoint;
 
-import halyard.book.AccountPosition;
-import halyard.book.BookMemory;
 import halyard.book.BooksLoader;
+import halyard.book.memory.BookMemory;
+import halyard.book.risk.AccountPosition;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.SessionRecords;
 import halyard.engine.matcher.Sweep;

@@ -1,8 +1,8 @@
 package halyard.engine.checkpoint;
 
-import halyard.book.OrderFilter;
-import halyard.book.OrderView;
-import halyard.book.PositionView;
+import halyard.book.resting.OrderFilter;
+import halyard.book.resting.OrderView;
+import halyard.book.risk.PositionView;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.SessionRecords;
 import halyard.orders.ByteWriter;

@@ -1,6 +1,6 @@
 package halyard.engine.checkpoint;
 
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.engine.matcher.MatchedState;
 import halyard.events.EventBlock;
 import halyard.history.StoredHistory;

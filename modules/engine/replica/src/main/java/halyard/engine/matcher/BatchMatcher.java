@@ -1,7 +1,7 @@
 package halyard.engine.matcher;
 
-import halyard.book.BookMemory;
 import halyard.book.Books;
+import halyard.book.memory.BookMemory;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.events.EventWriter;

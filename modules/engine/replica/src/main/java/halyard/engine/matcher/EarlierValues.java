@@ -1,7 +1,7 @@
 package halyard.engine.matcher;
 
-import halyard.book.SessionBytes;
-import halyard.book.SessionRows;
+import halyard.book.memory.SessionBytes;
+import halyard.book.memory.SessionRows;
 import halyard.orders.ByteReader;
 import halyard.orders.EncodedLists;
 import halyard.orders.SessionKey;

@@ -1,6 +1,6 @@
 package halyard.engine.matcher;
 
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Cut;

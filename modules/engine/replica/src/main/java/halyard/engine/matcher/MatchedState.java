@@ -1,7 +1,7 @@
 package halyard.engine.matcher;
 
-import halyard.book.BookMemory;
 import halyard.book.Books;
+import halyard.book.memory.BookMemory;
 import halyard.journal.Anchor;
 import halyard.journal.Batch;
 import halyard.journal.ReplicaIdentity;

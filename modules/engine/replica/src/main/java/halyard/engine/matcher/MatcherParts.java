@@ -1,6 +1,6 @@
 package halyard.engine.matcher;
 
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.engine.ReplicaSettings;
 import halyard.history.History;
 import halyard.orders.Site;

@@ -1,7 +1,7 @@
 package halyard.engine.matcher;
 
 import halyard.book.Books;
-import halyard.book.OrderFilter;
+import halyard.book.resting.OrderFilter;
 import halyard.engine.Replies;
 import halyard.orders.ByteWriter;
 import halyard.orders.OpenOrder;

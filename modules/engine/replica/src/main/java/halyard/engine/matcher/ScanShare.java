@@ -1,6 +1,6 @@
 package halyard.engine.matcher;
 
-import halyard.book.OrderView;
+import halyard.book.resting.OrderView;
 
 /**
  * Bounds the share of the matcher's time that some views spend on orders that they don't want. An occasional scan runs at

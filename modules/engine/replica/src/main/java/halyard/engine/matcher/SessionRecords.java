@@ -1,8 +1,8 @@
 package halyard.engine.matcher;
 
-import halyard.book.SessionBytes;
-import halyard.book.SessionRows;
-import halyard.book.SessionRows.Column;
+import halyard.book.memory.SessionBytes;
+import halyard.book.memory.SessionRows;
+import halyard.book.memory.SessionRows.Column;
 import halyard.orders.ByteReader;
 import halyard.orders.EncodedLists;
 import halyard.orders.MalformedDataException;

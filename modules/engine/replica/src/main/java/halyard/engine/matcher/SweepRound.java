@@ -1,8 +1,8 @@
 package halyard.engine.matcher;
 
 import halyard.book.Books;
-import halyard.book.OrderFilter;
-import halyard.book.OrderView;
+import halyard.book.resting.OrderFilter;
+import halyard.book.resting.OrderView;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;
 import halyard.orders.OpenOrder;

@@ -1,7 +1,7 @@
 package halyard.engine.sequencer;
 
-import halyard.book.SessionRows;
-import halyard.book.SessionRows.Column;
+import halyard.book.memory.SessionRows;
+import halyard.book.memory.SessionRows.Column;
 import halyard.orders.Control;
 import halyard.orders.Generation;
 import halyard.orders.SessionKey;

@@ -1,6 +1,6 @@
 package halyard.engine.sequencer;
 
-import halyard.book.BookWeight;
+import halyard.book.weights.BookWeight;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Side;

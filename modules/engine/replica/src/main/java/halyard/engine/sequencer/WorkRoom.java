@@ -1,7 +1,7 @@
 package halyard.engine.sequencer;
 
-import halyard.book.BookWeight;
-import halyard.book.BookWeights;
+import halyard.book.weights.BookWeight;
+import halyard.book.weights.BookWeights;
 import halyard.engine.Census;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;

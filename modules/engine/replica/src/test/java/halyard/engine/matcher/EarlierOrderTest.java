@@ -3,7 +3,7 @@ package halyard.engine.matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.Books;
-import halyard.book.OrderFilter;
+import halyard.book.resting.OrderFilter;
 import halyard.events.EventWriter;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;

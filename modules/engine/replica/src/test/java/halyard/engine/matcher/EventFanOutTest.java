@@ -2,7 +2,7 @@ package halyard.engine.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.engine.TestShard;
 import halyard.events.EventBlock;
 import halyard.events.EventKind;

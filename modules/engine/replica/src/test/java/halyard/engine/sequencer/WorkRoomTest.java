@@ -2,7 +2,7 @@ package halyard.engine.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.book.BookMemory;
+import halyard.book.memory.BookMemory;
 import halyard.engine.Census;
 import halyard.engine.TestShard;
 import halyard.engine.matcher.MatchedState;

@@ -1,0 +1,2 @@
+/** Pages of direct memory, and the plain tables that lie in them. */
+package halyard.book.memory;

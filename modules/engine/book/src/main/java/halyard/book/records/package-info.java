@@ -1,0 +1,2 @@
+/** How orders, price levels and books are laid out and found. */
+package halyard.book.records;
