@@ -78,6 +78,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [caveats](caveats.md) | Where the manual promised less than was required, and what became of each place. |
 | [the firms' manual](firms-manual.md) | How the firms' pages were made readable, and the gateway's details that they leave out. |
 | [gateway-cost](gateway-cost.md) | Few sessions on one thread, a cheaper uplink, attempts in order, and plans of cores. |
+| [plain-path](plain-path.md) | A ring of flat attempts, one word for rare states, and cache misses taken together. |
 | [gateway-layers](gateway-layers.md) | One-way packages, a session as one word of rare states, and what ending the cycles cost in lines. |
 | [crowd-tail](crowd-tail.md) | Where the tail of 10,000 sessions comes from, gaps between turns, and cores for a crowd. |
 | [uplink](uplink.md) | One set of links, credit and events for all of a gateway's threads, and what its hops cost. Since removed. |
