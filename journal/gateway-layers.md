@@ -64,7 +64,7 @@ The design expected the layout to save lines. It cost about 920.
 | waitlists, and one constructor for what all clients' queries share | -19 |
 | forwarding methods of `GatewayCore`, and dead code | -21 |
 
-A class that is given what it needs has a longer constructor and more imports than one that is given everything. `Session` went from 553 lines to 397, with the plain path added.
+A class that is given what it needs has a longer constructor and more imports than one that is given everything. `Session` went from 551 lines to 397, with the plain path added.
 
 There was little to delete. A search of the whole product's bytecode found about ten methods that nothing calls. A search for repeated lines found mostly lists of fields.
 
