@@ -236,6 +236,38 @@ class ShardReplicaTest {
         assertThat(shard.connect(shard.primary()).openOrders()).isEmpty();
     }
 
+    @Test
+    void anOrderIsSequencedThoughTheFrameBehindItIsRefused() {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        ShardLink link = shard.connect(shard.primary());
+        Action malformed = order(1, "b", Side.BUY, 0, 1);
+
+        link.submit(order(1, "a", Side.BUY, 1, 1));
+        link.submit(malformed);
+        world.runFor(100 * MS);
+
+        assertThat(link.refusal).contains("quantity");
+        assertThat(shard.connect(shard.primary()).openOrders()).hasSize(1);
+    }
+
+    /** In the other order, the new order would switch the guard off. */
+    @Test
+    void anOrderIsSequencedBeforeTheRequestBehindIt() {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        ShardLink link = shard.connect(shard.primary());
+        link.resubmits = false;
+        link.follow();
+        Action order = order(1, "a", Side.BUY, 1, 1);
+        order.session = SessionKey.of(1, 1);
+
+        link.submit(order);
+        link.arm(order.session, 500);
+        world.runFor(2000 * MS);
+
+        assertThat(link.matched).contains("a");
+        assertThat(shard.connect(shard.primary()).openOrders()).isEmpty();
+    }
+
     private static List<Action> sells(int count) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(number -> order(1, "maker-" + number, Side.SELL, 1, 100))
