@@ -108,6 +108,7 @@
     <field name="hearsThird" id="130" type="Bool" description="It has lately heard the third replica."/>
     <field name="tenancy" id="140" type="int32" description="Its own, by its venue file."/>
     <field name="tenancies" id="141" type="BySite" description="The highest that it knows each seat to have had."/>
+    <field name="isHeartbeat" id="150" type="Bool" description="It is steady, and has nothing to say that can't wait for the receiver's next decision."/>
   </sbe:message>
   <sbe:message name="Advance" id="5" description="The last Status on this link still holds, but for these of its fields.">
     <field name="journalEnd" id="1" type="int64"/>

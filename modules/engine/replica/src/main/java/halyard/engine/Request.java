@@ -9,6 +9,7 @@ import halyard.orders.Setting;
 import halyard.replication.sbe.PeerHelloDecoder;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -22,9 +23,18 @@ public final class Request {
     private DirectBuffer frame = new UnsafeBuffer();
 
     public static boolean isSubmits(DirectBuffer frame) {
+        return is(frame, SubmitsDecoder.TEMPLATE_ID);
+    }
+
+    /** Whether it leaves the replica nothing to decide but its attempts. */
+    static boolean isRoutine(DirectBuffer frame) {
+        return isSubmits(frame) || is(frame, PingDecoder.TEMPLATE_ID);
+    }
+
+    private static boolean is(DirectBuffer frame, int templateId) {
         return frame.capacity() >= MessageHeaderDecoder.ENCODED_LENGTH
-                && frame.getShort(MessageHeaderDecoder.templateIdEncodingOffset()) == SubmitsDecoder.TEMPLATE_ID
-                && frame.getShort(MessageHeaderDecoder.schemaIdEncodingOffset()) == SubmitsDecoder.SCHEMA_ID;
+                && frame.getShort(MessageHeaderDecoder.templateIdEncodingOffset()) == templateId
+                && frame.getShort(MessageHeaderDecoder.schemaIdEncodingOffset()) == MessageHeaderDecoder.SCHEMA_ID;
     }
 
     /** The frame must end where its buffer ends. Returns its template ID. */

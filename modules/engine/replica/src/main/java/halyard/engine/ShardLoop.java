@@ -21,7 +21,7 @@ final class ShardLoop implements ForwardingLoop {
         NONE,
         /** The matcher has sent something, or the commit log has been written. */
         WAKE,
-        /** Attempts, batches or a peer's offsets have come, or a sync has ended. */
+        /** Attempts, batches, offsets or a heartbeat have come, or a sync has ended. */
         ROUTINE,
         OTHER
     }
@@ -70,6 +70,11 @@ final class ShardLoop implements ForwardingLoop {
     @Override
     public long nanoTime() {
         return thread.nanoTime();
+    }
+
+    @Override
+    public long recentNanoTime() {
+        return thread.recentNanoTime();
     }
 
     @Override
@@ -135,7 +140,7 @@ final class ShardLoop implements ForwardingLoop {
 
         @Override
         public void onFrame(Link link, DirectBuffer frame, int length) {
-            if (Replication.isRoutine(frame) || Request.isSubmits(frame)) {
+            if (Replication.isRoutine(frame) || Request.isRoutine(frame)) {
                 hasRoutineNews = true;
             } else {
                 hasOtherNews = true;

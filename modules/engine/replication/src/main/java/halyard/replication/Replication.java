@@ -12,6 +12,7 @@ import halyard.replication.sbe.EntriesDecoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.PeerHelloDecoder;
 import halyard.replication.sbe.Role;
+import halyard.replication.sbe.StatusDecoder;
 import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -122,13 +123,17 @@ public final class Replication {
         return first.schemaId() == PeerHelloDecoder.SCHEMA_ID && first.templateId() == PeerHelloDecoder.TEMPLATE_ID;
     }
 
-    /** Whether a frame has only a peer's batches or offsets, and so needs no {@link #decide}. */
+    /** Whether a frame has only a peer's batches, offsets or heartbeat, and so needs no {@link #decide}. */
     public static boolean isRoutine(DirectBuffer frame) {
         if (frame.capacity() < MessageHeaderDecoder.ENCODED_LENGTH
                 || frame.getShort(MessageHeaderDecoder.schemaIdEncodingOffset()) != EntriesDecoder.SCHEMA_ID) {
             return false;
         }
         int template = frame.getShort(MessageHeaderDecoder.templateIdEncodingOffset());
+        if (template == StatusDecoder.TEMPLATE_ID) {
+            int at = MessageHeaderDecoder.ENCODED_LENGTH + StatusDecoder.isHeartbeatEncodingOffset();
+            return at < frame.capacity() && frame.getByte(at) != 0;
+        }
         return template == EntriesDecoder.TEMPLATE_ID || template == AdvanceDecoder.TEMPLATE_ID;
     }
 

@@ -94,7 +94,8 @@ final class StatusSender {
     }
 
     void send(Link link, long nowNs, long offeredFrom, long received, boolean isSteady, StateMarks marks) {
-        isCurrent = nowNs < dueNs && Arrays.equals(next.byteArray(), last.byteArray());
+        boolean isSame = Arrays.equals(next.byteArray(), last.byteArray());
+        isCurrent = isSame && nowNs < dueNs;
         if (!haveOffsetsMoved() && isCurrent) {
             return;
         }
@@ -109,7 +110,8 @@ final class StatusSender {
         isCurrent = true;
         last.putBytes(0, next, 0, LENGTH);
         whole.putBytes(0, next, 0, LENGTH);
-        rest.silenceNs(self.silenceNs(nowNs))
+        rest.isHeartbeat(flag(isSame && isSteady && hasSpoken))
+                .silenceNs(self.silenceNs(nowNs))
                 .journalStart(offeredFrom)
                 .diskWaitNs(self.disk.waitNs())
                 .gateways(self.gateways)
