@@ -40,6 +40,11 @@ public final class Pledges {
     /** The low bits of a pledge's ID name its holder, so that one store puts both in the witness. */
     private static final long HOLDER_BITS = 3;
 
+    /** A soft pledge turns firm once it has lasted this long. */
+    private static final long FIRM_AFTER_NS = Long.getLong("halyard.firmAfterSeconds", 600) * 1_000_000_000;
+
+    private long boundNs;
+
     private final Standing self;
     private final Witness witness;
     private final Timeouts timeouts;
@@ -313,6 +318,7 @@ public final class Pledges {
 
     private void bind(State bound, PledgeLine to, KeeperLinks.Keeper itsKeeper) {
         state = bound;
+        boundNs = lastTurnNs;
         holder = to;
         id = (loop.random().nextLong() & ~HOLDER_BITS) | markOf(to);
         keeper = itsKeeper;
@@ -329,6 +335,8 @@ public final class Pledges {
         if (isUseless || isThirdBack || (state == State.SOFT && !keepers.isAlive(keeper, nowNs))) {
             state = State.ENDING;
             reviewEnding();
+        } else if (state == State.SOFT && isHeld() && nowNs - boundNs >= FIRM_AFTER_NS) {
+            bind(State.FIRM, holder, KeeperLinks.Keeper.NONE);
         }
     }
 
