@@ -8,6 +8,7 @@ import halyard.replication.sbe.PledgeStep;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.Ruling;
+import halyard.venue.Tuning;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ public final class Pledges {
         FREE,
         /** Offered, and a keeper can break it. */
         SOFT,
-        /** Offered by a process that is about to end. */
+        /** Offered, with no keeper: its process is about to end, or the venue file asks for that. */
         FIRM,
         /** An earlier process's. Only the holder can confirm this life, since the third may not know of a later one. */
         WITNESSED,
@@ -40,11 +41,6 @@ public final class Pledges {
     /** The low bits of a pledge's ID name its holder, so that one store puts both in the witness. */
     private static final long HOLDER_BITS = 3;
 
-    /** A soft pledge turns firm once it has lasted this long. */
-    private static final long FIRM_AFTER_NS = Long.getLong("halyard.firmAfterSeconds", 600) * 1_000_000_000;
-
-    private long boundNs;
-
     private final Standing self;
     private final Witness witness;
     private final Timeouts timeouts;
@@ -52,6 +48,7 @@ public final class Pledges {
     private final KeeperLinks keepers;
     private final Consumer<Peer> hangUp;
     private final PledgeLine[] lines;
+    private final long firmAfterNs;
 
     private State state = State.FREE;
     /** These describe the pledge unless it is free. */
@@ -62,14 +59,16 @@ public final class Pledges {
     private int promisedThen;
     private Anchor tipThen = Anchor.ORIGIN;
     private int incarnationThen;
+    private long boundNs;
     private boolean leaving;
     private long lastTurnNs;
 
     /** {@code hangUp} ends the link to a peer, and forgets all that it said. */
-    Pledges(Standing self, Peer[] peers, KeeperLinks keepers, Timeouts timeouts, Loop loop, Consumer<Peer> hangUp) {
+    Pledges(Standing self, Peer[] peers, KeeperLinks keepers, Tuning tuning, Loop loop, Consumer<Peer> hangUp) {
         this.self = self;
         this.keepers = keepers;
-        this.timeouts = timeouts;
+        timeouts = new Timeouts(tuning.takeoverTimeoutNs());
+        firmAfterNs = tuning.firmPledgeSeconds() == 0 ? Timeouts.FOREVER_NS : tuning.firmPledgeSeconds() * 1_000_000_000L;
         this.loop = loop;
         this.hangUp = hangUp;
         witness = self.journal.witness();
@@ -335,8 +334,9 @@ public final class Pledges {
         if (isUseless || isThirdBack || (state == State.SOFT && !keepers.isAlive(keeper, nowNs))) {
             state = State.ENDING;
             reviewEnding();
-        } else if (state == State.SOFT && isHeld() && nowNs - boundNs >= FIRM_AFTER_NS) {
+        } else if (state == State.SOFT && isHeld() && nowNs - boundNs >= firmAfterNs) {
             bind(State.FIRM, holder, KeeperLinks.Keeper.NONE);
+            loop.log("makes its pledge firm, since " + otherThan(holder).peer.site + " has been away for long");
         }
     }
 

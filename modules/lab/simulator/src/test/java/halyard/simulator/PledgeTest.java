@@ -8,6 +8,8 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import halyard.venue.Geography;
+import halyard.venue.Tuning;
 import org.junit.jupiter.api.Test;
 
 /** What heals while a site is away, and what a pledge must not hold up. {@link PledgeSafetyTest} has what must wait. */
@@ -114,7 +116,27 @@ final class PledgeTest extends PledgeScenario {
     }
 
     @Test
-    void soDoesAFailedWrite() {
+    void aPowerCutInTheWholeSiteHealsOnlyIfTheVenueFileMakesPledgesFirm() {
+        venue.venue = venue.venue.withTuning(new Tuning(120, 0, 1024, 32, 0, 0, 8192, 5, Geography.DEFAULT));
+        south.kill();
+        south.engine.giveFile(venue.venue);
+        healAndSettle();
+        isolate(west);
+        runUntilLogged(north, "holds south's firm pledge", 7 * SECOND);
+
+        venue.losePower(Site.SOUTH);
+        rebootEmpty(south);
+        trade(north, 1);
+
+        awaitPledge(north, south);
+        venue.losePower(Site.NORTH);
+        north.startIfDown();
+        venue.gateway(Site.NORTH).startIfDown();
+        assertStaysRecovering(north);
+    }
+
+    @Test
+    void aFailedWritePledgesFirmly() {
         endKeeperOf(south);
         isolate(west);
         world.runFor(SECOND);

@@ -87,6 +87,7 @@ final class Archiving implements Scenario.Script {
                 usual.warmUpSeconds(),
                 usual.beatMicros(),
                 capMb,
+                usual.firmPledgeSeconds(),
                 usual.geography());
         VenueFile.write(
                 venue.withTuning(capped).withEngines(engines),

@@ -23,6 +23,7 @@ final class IdMemory {
                 usual.warmUpSeconds(),
                 usual.beatMicros(),
                 usual.recentHistoryMb(),
+                usual.firmPledgeSeconds(),
                 usual.geography());
         VenueFile.write(venue.withTuning(capped), cluster.folder().paths().venueFile());
         return capMb;
