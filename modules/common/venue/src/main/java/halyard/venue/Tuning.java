@@ -48,7 +48,15 @@ public record Tuning(
 
     public Tuning withJournalSegmentMb(int mb) {
         return new Tuning(
-                takeoverTimeoutMs, spinMicros, idMemoryMb, mb, warmUpSeconds, beatMicros, recentHistoryMb, firmPledgeSeconds, geography);
+                takeoverTimeoutMs,
+                spinMicros,
+                idMemoryMb,
+                mb,
+                warmUpSeconds,
+                beatMicros,
+                recentHistoryMb,
+                firmPledgeSeconds,
+                geography);
     }
 
     public Tuning withGeography(Geography other) {

@@ -68,7 +68,8 @@ public final class Pledges {
         this.self = self;
         this.keepers = keepers;
         timeouts = new Timeouts(tuning.takeoverTimeoutNs());
-        firmAfterNs = tuning.firmPledgeSeconds() == 0 ? Timeouts.FOREVER_NS : tuning.firmPledgeSeconds() * 1_000_000_000L;
+        firmAfterNs =
+                tuning.firmPledgeSeconds() == 0 ? Timeouts.FOREVER_NS : tuning.firmPledgeSeconds() * 1_000_000_000L;
         this.loop = loop;
         this.hangUp = hangUp;
         witness = self.journal.witness();
