@@ -9,6 +9,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [replication](replication.md) | Offsets, one status message, recovery and the operator's override. |
 | [takeover](takeover.md) | Losing a site in one round trip to West, a standby far behind, and three wrong answers around overrides. |
 | [witness](witness.md) | Restarting a process while another site is away. |
+| [pledges](pledges.md) | Rebooting, or changing a disk, while another site is away. |
 | [seats](seats.md) | Keeping a replaced site out, whatever a venue file says. |
 | [slow-parts](slow-parts.md) | Elections on slow disks, and reaching an engine that was frozen. |
 | [storage](storage.md) | The journal and checkpoints. |

@@ -1,0 +1,127 @@
+# Pledges
+
+## The problem
+
+A replica that starts without its [witness](witness.md) needed both peers. So while one site was away, a kernel patch, a crashed machine or an evicted container in another halted every shard, until an operator risked `resume`.
+
+Call the restarted replica R, the survivor Z and the absent one A. Z can't know whether R and A acked something alone, and R's disk may have forgotten.
+
+| option | verdict |
+| --- | --- |
+| Trust a disk that looks intact, as Raft does. | A rolled-back one loses acks. |
+| Journal that A is out, by a command. | It needs an operator and three journaled states. |
+| **R gives Z its word, beforehand, that it will form no pair with A.** | Chosen. Z then has every final entry, and can vouch for R alone. |
+
+That word alone would halt the shard when Z dies as A returns. So a *soft* pledge has a *keeper*, a gateway in R's site, which can free R without Z. A *firm* one has none, and is given only by a process that is about to end.
+
+## The rules
+
+`replication/Pledges` has them. Each row names its mutants in `tools/mutants.txt`, and the variant of the design's model that it stands for.
+
+| rule | mutants | the design's variant |
+| --- | --- | --- |
+| Only a holder vouches for a restarted replica. | `recovering`, `healingNeedsAPledge`, `aPledgeHeals` | distrust-disk, need-pledge, heal |
+| A bound replica *shuns* A: no status passes either way. | `theBoundDoNotVote`, `theBoundCountNoSyncs` | no-vote, no-sync |
+| Z takes a pledge only with the journal and the promise that R had when it was bound, and only from a link on which R has heard it. It holds it in its process alone. | `aHolderHasTheJournal`, `aHolderHasThePromises`, `noStragglingOffer` | check-journal, check-promise, take-once |
+| The witness keeps the pledge. | `aPledgeOutlastsItsProcess` | in-witness |
+| A keeper rules once: *broken* frees R, and *sealed* lets a later life heal. A soft pledge heals only once it is sealed. | `aSoftPledgeNeedsItsSeal`, `aKeeperRulesOnce`, `onlyItsOwnKeeperRules`, `aKeeperBreaksAPledge` | need-keeper, keeper-fence, same-keeper, break |
+| A healed life is bound until Z lets go. One that recovers from both peers has the pledge ended first. | `aHealedLifeIsBound`, `noLifeCountsWhileItsPledgeIsHeld` | born-pledged |
+| An election by all three counts only votes that still stand after the last has come. | `threeVotesAreRecounted` | fresh-vote |
+| A former tenant is neither heard nor sent to, and no pledge heals a new one. | `formerTenantIsNotHeard`, `formerTenantsLinkEndsAtOnce`, `noPledgeHealsANewTenant` | fence, fence-sends |
+| Only the holder confirms a pledged witness. A keeper's successor frees only the process that gave the pledge. | `onlyTheHolderConfirmsAPledgedWitness`, `aKeepersSuccessorFreesOnlyTheGiver` | left out |
+| `resume` frees R only once its era has begun. | `anUnusedOverrideFreesNoPledge` | left out |
+
+Pledges have a message of their own, which is sent only when it changes. So while all three sites are well, nothing is added to a batch or a status.
+
+### Where this left the design
+
+| the design | what was built, and why |
+| --- | --- |
+| R and A talk on, and discount each other's votes, syncs and read barriers. | They exchange no status at all. That is two checks in place of one at every use of a peer's word, and it covers proposals and witnesses too. R still hears that A is back, and asks to be freed. |
+| The keeper remembers the pledge and R's latest life. | Lives are random numbers, with no order. A ruling that is made once needs neither, nor any message when the pledge is given. |
+| A recovering voter names the other voter's life. | The candidate asks both again. That costs a round trip in an election by all three, but the voters need not hear each other. |
+| A recovering Z releases nothing. | It does. The process that held the pledge is gone, and a replica that shuns could otherwise join no election by all three. |
+| A pledge's holder lets a new tenant count. | It doesn't. The former tenant may be running, and the model then loses an ack in 9 steps. |
+| A restarted keeper frees nobody. | It frees the giver's own process, which knows that no later life has had the pledge sealed. Operators restart gateways freely, above all in an outage. |
+| A soft pledge lasts until A is back. | It is also broken once Z has been silent for 1 s, so that the keeper's later loss halts nothing. A Z that stops cleanly frees R first. |
+
+## The models
+
+The design's model had been changed after a search with two epochs failed, and that search had not been repeated. `faults=2 pledges=2 late=0 soft=0 entries=2 epochs=2` holds in all 158,700,971 states, in 7 minutes on one core.
+
+`tools/pledges-model.cpp` models what was built, with witnesses and machines that a replica leaves. It has more states for the same bounds.
+
+| search that holds | states |
+| --- | ---: |
+| `faults=2 entries=2` | 49,771,216 |
+| `faults=2 pledges=2 soft=0 entries=2` | 83,118,074 |
+| `faults=1 entries=2 epochs=3` | 13,433,663 |
+| `faults=1 late=1 entries=2` | 32,310,858 |
+| `faults=3 moves=1 epochs=0` | 58,697,162 |
+
+Searches with two faults and two epochs, or with two faults, two entries and another machine, ran out of 15 GB.
+
+Eleven of its twelve broken variants fail, in 8 to 12 steps. `without=recount` needs three faults, and that search ran out of 15 GB. `aVoteThatItsReplicaHasForgottenElectsNobody` plays it on the real code.
+At first every variant passed: a function called `bind` had lost to `std::bind`, so no pledge was ever given. Without the broken variants the model would have proved nothing.
+
+## The grid
+
+Stories are in `PledgeTest` and `PledgeSafetyTest` unless named.
+
+| with | what must hold | test |
+| --- | --- | --- |
+| a takeover | Z takes over on R's vote. With Z lost, R and A go on, even if R's process or its keeper restarts. | `aPrimaryRebootsAndWestTakesOver`, `northDiesAsSouthReturns`, `theSameThough…` |
+| a handover | Pledges outlast it, and it never goes to A. A stop hands over and then pledges. | `aHandoverBetweenTheTwo…`, `aCleanStopOutlasts…` |
+| R's restart | The next process is bound. A firm pledge then gives way to a soft one. | `aPledgeBindsTheNextProcess`, `aFirmPledgeEndsOnceItsGiverIsBack` |
+| Z's restart | It takes the pledge again. If R is down, it vouches for nothing. | `aHolderWhoseProcessRestarts…`, `aHolderThatRestartsWhileTheGiverIsDown…` |
+| a failed write | R's last frame is a firm pledge. | `aFailedWritePledgesFirmly` |
+| an old or empty disk | It heals, even twice in a row, but not by a broken pledge. | `anOldDisk…`, `theTwoRebootInTurn…`, `aSecondReboot…`, `aBrokenPledgeHealsNothing` |
+| a machine that R left | A confirms nothing, and can only refute it. | `aMachineThatTheGiverLeft…`, `aLeftMachineHeals…` |
+| a checkpoint copy | R counts before it has the older events. | `anEmptyDiskCountsOnceItHasACheckpoint` |
+| `resume` | It ends a halt under either kind. One that reaches only R, or is withdrawn, frees nothing. | `orUntilAnOperatorResumes…`, `anOverrideFrees…`, `anOverrideThatReachesOnlyTheGiver…` |
+| `recover` | West goes on though it is pledged to a site that is gone. | `recoverGoesOnFromAGiver…` |
+| a replaced site | A new tenant needs both peers. A peer heals before that has started. | `aNewTenantNeedsBothPeers`, `aPeerRebootsWhileAReplacedSite…` |
+| a backup | R heals on a restore of Z's. | `halyard scenario restart-without-site` |
+| TLS | The keeper links with its gateway's credentials, and an empty machine heals. | `DeploymentTest` |
+
+Six seeds in 23 keep one site after another away for seconds, among stops, reboots, bad disks and lost gateways, some aimed at the steps of a pledge. They then require that restarts beside a lost site heal.
+Two runs of 400 and 800 such seeds had 3,578 recoveries by a pledge.
+No seed lost an entry. Seed 4,486 found a halt: R went back to a machine whose witness was pledged to the site that was now away, and so shunned the holder of its present pledge. A shunned site now says which life it knows.
+
+## Should a pledge turn firm by itself?
+
+A firm pledge also heals the loss of R's whole site, keeper and all. But if Z is lost and A returns, the shard waits for Z.
+
+Commit 6848764c has `DrawnOutages`, which plays 300 double outages in the simulator with no operator, a second standing for a minute. A site is cut off or loses power for a median of 20 minutes, and a machine reboots in 3. Both are log-normal with σ = 1, up to 4 hours. The six pairs are equally likely. These shares are guesses.
+
+| mean minutes halted | no pledges | never firm by itself | firm after 10 minutes |
+| --- | ---: | ---: | ---: |
+| A cut off, then a site cut off | 18.1 | 18.1 | 25.9 |
+| A cut off, then a site's power | 45.0 | 45.0 | 31.6 |
+| A cut off, then a reboot | 33.7 | 3.7 | 4.5 |
+| A's power, then a site cut off | 33.8 | 33.8 | 33.8 |
+| A's power, then a site's power | 46.1 | 46.1 | 30.3 |
+| A's power, then a reboot | 48.1 | 9.4 | 9.4 |
+| **all** | **37.5** | **26.0** | **22.6** |
+| draws that were worse than with no pledges | | 0 | 40 |
+
+Turning firm wins by 13%, and would win wherever over about 30% of sites' outages are power cuts. We had expected it to lose.
+It is still off by default, as `firm_pledge_seconds`. In these draws every site comes back. If North dies for good as South returns after ten minutes, a firm pledge needs an operator, and that very failure must need none.
+
+## Measured
+
+`halyard scenario restart-without-site --rate 5000 --shards 2 --runs 5`, on a 32-core machine with a load average of about 30. North was dead throughout.
+
+| | reboot | clean stop of the site | empty disk | old disk | backup |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| from caught up to trading, ms | 49 | 33 | 56 | 84 | 40 |
+| without acks, with the start of the JVM, s | 6.6 | 6.8 | 4.5 | 5.6 | 5.6 |
+
+## What remains
+
+- A pledge comes 1 s after A falls silent. A crash before that halts, as does one within a round trip of the last healing.
+- A crash that takes the keeper too halts. So does one of Z's process while R is down.
+- A failed write's firm pledge is one last frame, which may be lost. The soft one then remains.
+- R stops cleanly, Z is lost, and R and A return: the shard halts, where it used to go on if R had kept its witness. So it does if Z and R's keeper are lost within a second of each other, and that gateway stays down. Any engine in Z's seat ends the halt.
+- **A holder that was left out or replaced, and still runs, keeps a firm pledge that nobody could end.** If R later loses its disk, and reaches only that holder, it heals from it and acks are lost. After a replacement that also takes a stale venue file. The manual has that engine stopped before `resume`.
+- A healed replica has forgotten A's life, so it can't confirm A's witness. If A's process has restarted too, A needs Z.
