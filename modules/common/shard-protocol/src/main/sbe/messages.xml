@@ -53,6 +53,8 @@
     <field name="sentNs" id="1" type="int64" sinceVersion="2" description="The sender's own clock, so that a held-up attempt shows on a link that was idle."/>
     <field name="aheadNs" id="2" type="int64" sinceVersion="3" description="The replica's clock is ahead of the sender's by this much at least: its last status's clockNs, less the time when that was read. The null value if that isn't known."/>
   </sbe:message>
+  <sbe:message name="Rest" id="165" description="Until its next Ping, the sender wants a status only if the phase or epoch changes. That Ping is answered by one.">
+  </sbe:message>
   <sbe:message name="Submits" id="3" description="Attempts, in order. Each ends in the event stream, in a Reject, in a Repeat, or with its epoch. Those with an epoch need credit.">
     <field name="epoch" id="1" type="int32" description="Only the primary of this epoch may sequence them. With 0, any replica just looks the IDs up."/>
     <field name="sentNs" id="2" type="int64" description="The gateway's own clock, so that time spent in socket buffers shows."/>

@@ -66,8 +66,8 @@ final class GatewayCoresTest {
             world.runFor(MS / 5);
         }
 
-        int statuses = Site.COUNT * 400 / 40;
-        assertThat(idle.frames).isLessThanOrEqualTo(statuses + 2 * 400 / 10);
+        int statusesAndExcerpts = Site.COUNT + 400 / 50;
+        assertThat(idle.frames).isLessThanOrEqualTo(2 * statusesAndExcerpts);
         assertThat(idle.sockets).hasSize(Site.COUNT);
     }
 
@@ -89,6 +89,35 @@ final class GatewayCoresTest {
 
             assertThat(idle.reports.position(0)).isGreaterThan(before);
         }
+    }
+
+    @Test
+    void aRestingCoreIsNotColdWhenItsFirstSessionComes() {
+        var idle = new Core();
+        world.runFor(1190 * MS);
+        var client = new Onlooker();
+
+        venue.replicas.forEach(replica -> replica.loop().pause());
+        Session first = idle.logOn(1, client);
+        submit(first);
+        world.runFor(60 * MS);
+        assertThat(idle.core().canReach(0)).isTrue();
+        venue.replicas.forEach(replica -> replica.loop().resume());
+        world.runFor(100 * MS);
+
+        assertThat(client.heard).singleElement().asString().startsWith("ack");
+    }
+
+    @Test
+    void aRestingCoreLearnsOfASilenceAlmostAsSoonAsTheFirst() {
+        var idle = new Core();
+        world.runFor(1000 * MS);
+
+        venue.replicas.forEach(replica -> replica.loop().pause());
+        world.runFor(260 * MS);
+
+        assertThat(idle.core().canReach(0)).isFalse();
+        assertThat(idle.core().directory.knowsAllListings()).isFalse();
     }
 
     @Test

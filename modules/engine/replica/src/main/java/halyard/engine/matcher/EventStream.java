@@ -14,7 +14,7 @@ final class EventStream {
     private static final long BACKLOG_RETRY_NS = 1_000_000;
     private static final long DAMAGE_RETRY_NS = 100_000_000;
     /** A link that wants no topic hears this often how far the history has come. */
-    private static final long REST_NS = 10_000_000;
+    private static final long REST_NS = 50_000_000;
 
     private static final long STOPPED = -1;
 

@@ -25,6 +25,7 @@ import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.QueryLevelsDecoder;
 import halyard.shardprotocol.sbe.QueryOtherFilesDecoder;
 import halyard.shardprotocol.sbe.QueryOverrideDecoder;
+import halyard.shardprotocol.sbe.RestDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.venue.Venue;
 import java.util.List;
@@ -77,6 +78,7 @@ public final class InboundLink implements LinkHandler {
     private long heardNs;
     private long maxSilenceNs = MAX_SILENCE_NS;
     private boolean statusDue;
+    private boolean rests;
     // These are set by a GatewayLink.
     private boolean identified;
     private long dialer;
@@ -105,6 +107,10 @@ public final class InboundLink implements LinkHandler {
     /** The highest feature level that the other end knows. */
     int level() {
         return level;
+    }
+
+    boolean rests() {
+        return rests;
     }
 
     void oweStatus() {
@@ -275,7 +281,13 @@ public final class InboundLink implements LinkHandler {
     /** Returns false for a request that is for the {@link InboundRequests}. */
     private boolean obey(int templateId) {
         switch (templateId) {
+            case RestDecoder.TEMPLATE_ID -> rests = true;
             case PingDecoder.TEMPLATE_ID -> {
+                if (rests) {
+                    rests = false;
+                    statusDue = true;
+                    onChanged.run();
+                }
                 maxSilenceNs = MAX_SILENCE_AFTER_PING_NS;
                 transit.measure(request.as(ping).sentNs(), heardNs);
                 if (ping.aheadNs() != PingDecoder.aheadNsNullValue()) {

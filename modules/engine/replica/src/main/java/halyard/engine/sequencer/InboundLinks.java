@@ -96,7 +96,11 @@ public final class InboundLinks {
             phase = current;
             epoch = desk.replication().epoch();
             announceNote(note.get(), nowNs);
-            all.forEach(InboundLink::oweStatus);
+            for (int i = 0; i < all.size(); i++) {
+                if (hasChanged || !all.get(i).rests()) {
+                    all.get(i).oweStatus();
+                }
+            }
         }
         desk.credits().release(backlog, announce);
         boolean owesStatuses = (announce || needsVisit || ownPauseNs > 0)
@@ -141,7 +145,7 @@ public final class InboundLinks {
                 && desk.replication().epoch() == epoch) {
             nextRepeatNs = nowNs + statusIntervalNs;
             for (InboundLink inboundLink : all) {
-                if (inboundLink.isLiveGateway() && !inboundLink.isFinished()) {
+                if (inboundLink.isLiveGateway() && !inboundLink.rests() && !inboundLink.isFinished()) {
                     inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), announcedNote, nowNs);
                     inboundLink.flush();
                 }

@@ -26,11 +26,11 @@ public final class Chores {
         nextTickNs = 0;
     }
 
-    /** Call it in each turn. Returns when the next must be. */
-    public long work(long nowNs) {
+    /** Call it in each turn. Returns when the next must be. An idle core gives a longer tick than {@link #TICK_NS}. */
+    public long work(long nowNs, long tickNs) {
         boolean isTick = nowNs >= nextTickNs;
         if (isTick) {
-            nextTickNs = nowNs + TICK_NS;
+            nextTickNs = nowNs + tickNs;
         }
         if (isTick || nowNs >= firstDueNs) {
             firstDueNs = Long.MAX_VALUE;

@@ -179,10 +179,9 @@ public final class GatewayCore implements Duty {
      */
     public Session open(Login login, int number, List<Cursor> cursors, Client client) {
         Session session = sessions.open(parts, login, number, cursors, client);
-        chores.hurry();
+        onSessionOpened();
         if (SessionKey.mayBeGivenToAName(number)) {
             claims.add(session.claimNumber(List.copyOf(cursors)));
-            context.loop().wake();
         } else {
             session.reports.start(cursors);
         }
@@ -192,7 +191,7 @@ public final class GatewayCore implements Duty {
     /** The same, for an adapter that has made any {@linkplain NumberOwner claim} that the number needs. */
     public Session openClaimed(Login login, int number, Client client) {
         Session session = sessions.open(parts, login, number, List.of(), client);
-        chores.hurry();
+        onSessionOpened();
         session.reports.start(List.of());
         return session;
     }
@@ -242,6 +241,12 @@ public final class GatewayCore implements Duty {
         return sessions.count();
     }
 
+    /** It may have been idle, and this turn's chores may be over. */
+    private void onSessionOpened() {
+        chores.hurry();
+        context.loop().wake();
+    }
+
     private long takeTurnOrRestart(long nowNs) {
         try {
             links.send(); // The orders just read need not wait for any chore.
@@ -262,7 +267,7 @@ public final class GatewayCore implements Duty {
         if (links.takeNews()) {
             chores.hurry();
         }
-        long dueNs = chores.work(nowNs);
+        long dueNs = chores.work(nowNs, sessions.count() == 0 ? idleTickNs() : Chores.TICK_NS);
         long waitNs = Math.min(orders.work(), feeds.work(nowNs));
         return ticks.work() ? nowNs : nowNs + Math.min(waitNs, dueNs - nowNs);
     }
@@ -283,8 +288,13 @@ public final class GatewayCore implements Duty {
         }
         heldStarts.work();
         claims.look();
-        // For a core without sessions, a wake-up costs more than all that it then does.
-        return (sessions.count() == 0 ? 2 : 1) * context.clock().tickNs();
+        links.setHasSessions(sessions.count() > 0);
+        return sessions.count() == 0 ? idleTickNs() : context.clock().tickNs();
+    }
+
+    /** For a core without sessions, a wake-up costs more than all that it then does. */
+    private long idleTickNs() {
+        return 2 * context.clock().tickNs();
     }
 
     private long tendShard(int index) {

@@ -24,6 +24,7 @@ public final class CoreLinks {
     private final ArrayDeque<Runnable> unsent = new ArrayDeque<>();
     private int opened;
     private boolean hasNews;
+    private boolean hasSessions;
 
     /** {@code onFailure} hears what a {@link ReplicaListener} has thrown, and must then replace every shard's links. */
     public CoreLinks(Context context, Uplink uplink, Consumer<RuntimeException> onFailure) {
@@ -53,6 +54,14 @@ public final class CoreLinks {
         boolean had = hasNews;
         hasNews = false;
         return had;
+    }
+
+    public void setHasSessions(boolean has) {
+        hasSessions = has;
+    }
+
+    boolean hasSessions() {
+        return hasSessions;
     }
 
     void onNews() {

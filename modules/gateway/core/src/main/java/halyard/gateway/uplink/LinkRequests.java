@@ -8,6 +8,7 @@ import halyard.shardprotocol.sbe.GatewayLinkEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.PingEncoder;
+import halyard.shardprotocol.sbe.RestEncoder;
 import halyard.shardprotocol.sbe.UnfollowEncoder;
 import halyard.venue.Venue;
 import org.agrona.DirectBuffer;
@@ -58,6 +59,10 @@ class LinkRequests {
                 .sentNs(sentNs)
                 .aheadNs(aheadNs)
                 .limit());
+    }
+
+    void rest() {
+        commit(new RestEncoder().wrapAndApplyHeader(claim(ROOM), 0, header).limit());
     }
 
     void filter(long version, IntArrayList added, IntArrayList removed) {

@@ -59,7 +59,9 @@ public final class ReplicaLink {
 
     /** Whether each end hears the other. A status comes every third of a timeout, so this leaves room for a pause of a whole one. */
     public boolean isHeard() {
-        return requests.isOpen() && clock.since(isUnheard ? answeredNs : socket.heardNs()) <= clock.timeoutNs() * 3 / 2;
+        return socket.rests()
+                || (requests.isOpen()
+                        && clock.since(isUnheard ? answeredNs : socket.heardNs()) <= clock.timeoutNs() * 3 / 2);
     }
 
     public boolean isServing() {
@@ -81,6 +83,15 @@ public final class ReplicaLink {
 
     boolean isInServingPhase() {
         return phase == Phase.PRIMARY || phase == Phase.BACKUP || phase == Phase.SEEKING;
+    }
+
+    /** It rests while its core is idle and the first core hears the replica. It then counts as heard. */
+    void review(boolean isIdle, boolean firstHears) {
+        if (socket.rests() && firstHears && !isIdle) {
+            socket.takeAsHeard();
+            answeredNs = clock.nowNs();
+        }
+        socket.setRests(isIdle && firstHears && isHeard());
     }
 
     void tellVenueFile(long fingerprint) {

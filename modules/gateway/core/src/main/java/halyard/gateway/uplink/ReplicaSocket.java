@@ -30,6 +30,9 @@ final class ReplicaSocket implements LinkHandler {
     // The listings of a million instruments come in one frame.
     private static final int MAX_FRAME_LENGTH = 80 << 20;
     private static final long MAX_PING_INTERVAL_NS = 300_000_000;
+    /** A replica wants two a second. */
+    private static final long RESTING_PING_INTERVAL_NS = 400_000_000;
+
     private static final long UNKNOWN = PingEncoder.aheadNsNullValue();
     private static final String SILENT = "it is silent";
     private static final String CLOSED = "it closed";
@@ -39,6 +42,7 @@ final class ReplicaSocket implements LinkHandler {
     private final CoreLinks core;
     private final Loop loop;
     private final AwakeClock clock;
+    private final long pingPhaseNs;
     private final int shard;
     private final Site site;
     private final Dials dials;
@@ -53,6 +57,7 @@ final class ReplicaSocket implements LinkHandler {
     /** How far the replica's clock is ahead of this loop's, at least. */
     private long aheadNs = UNKNOWN;
 
+    private boolean rests;
     private String lastTrouble = "";
 
     ReplicaSocket(CoreLinks core, int shard, Site site) {
@@ -62,6 +67,7 @@ final class ReplicaSocket implements LinkHandler {
         loop = core.context.loop();
         clock = core.context.clock();
         pingIntervalNs = Math.min(MAX_PING_INTERVAL_NS, clock.timeoutNs() / 3);
+        pingPhaseNs = Math.floorMod(core.dialer, RESTING_PING_INTERVAL_NS);
         Venue venue = core.uplink.venue;
         Address address = venue.route(core.uplink.site, venue.replicaAddress(shard, site));
         dials = new Dials(
@@ -77,13 +83,30 @@ final class ReplicaSocket implements LinkHandler {
         return heardNs;
     }
 
+    /** Whether it gets a status only for each of its rare pings, or for a change. */
+    boolean rests() {
+        return rests;
+    }
+
+    void setRests(boolean wanted) {
+        if (wanted != rests && link != null && aheadNs != UNKNOWN) {
+            rests = wanted;
+            ping();
+        }
+    }
+
+    /** Another core hears its replica. */
+    void takeAsHeard() {
+        heardNs = clock.nowNs();
+    }
+
     /** Returns how long it can wait, apart from the clock's ticks. */
     long work() {
         if (link == null) {
             dials.work(clock.nowNs());
             return clock.tickNs();
         }
-        if (clock.since(heardNs) > 5 * clock.timeoutNs()) {
+        if (clock.since(heardNs) > 5 * clock.timeoutNs() + (rests ? RESTING_PING_INTERVAL_NS : 0)) {
             drop(SILENT);
         } else if (clock.turnNs() >= nextPingNs) {
             ping();
@@ -121,6 +144,7 @@ final class ReplicaSocket implements LinkHandler {
             link.close();
         }
         link = null;
+        rests = false;
         requests.use(null);
         aheadNs = UNKNOWN;
     }
@@ -171,10 +195,14 @@ final class ReplicaSocket implements LinkHandler {
         }
     }
 
-    /** All of a core's links ping in the same turn, so those in one socket share a packet. */
+    /** All of a core's links ping in the same turn, so those in one socket share a packet. Other cores' do at other times. */
     private void ping() {
-        nextPingNs = (clock.turnNs() / pingIntervalNs + 1) * pingIntervalNs;
+        long intervalNs = rests ? RESTING_PING_INTERVAL_NS : pingIntervalNs;
+        nextPingNs = ((clock.turnNs() + pingPhaseNs) / intervalNs + 1) * intervalNs - pingPhaseNs;
         requests.ping(loop.nanoTime(), aheadNs);
+        if (rests) {
+            requests.rest();
+        }
     }
 
     private void dialSoon() {

@@ -26,7 +26,7 @@ public final class Replicas {
     public final int shard;
 
     private final ReplicaListener listener;
-    private final boolean logsChoices;
+    private final boolean isFirst;
     /** The local one first, then by distance. */
     private final ReplicaLink[] links = new ReplicaLink[Site.COUNT];
 
@@ -52,7 +52,7 @@ public final class Replicas {
         this.clock = context.clock();
         this.eventFilter = eventFilter;
         this.listener = listener;
-        logsChoices = context.isFirst();
+        isFirst = context.isFirst();
         geography = context.venue().geography();
         List<Site> byDistance =
                 List.of(context.site(), geography.nearestTo(context.site()), geography.furthestFrom(context.site()));
@@ -122,6 +122,7 @@ public final class Replicas {
 
     /** Returns how long it can wait. */
     public long work() {
+        reviewRest();
         long waitNs = Long.MAX_VALUE;
         for (ReplicaLink link : links) {
             waitNs = Math.min(waitNs, link.socket.work());
@@ -256,6 +257,24 @@ public final class Replicas {
                 && link.statusNs - hadPrimaryNs > 3 * clock.timeoutNs();
     }
 
+    /** Statuses cost both ends a wake-up, so while all is well, cores without sessions leave them to the first. */
+    private void reviewRest() {
+        boolean isWell = links[0].equals(source) && isCurrent();
+        Uplink uplink = core.uplink;
+        int heardByFirst =
+                clock.turnNs() - uplink.firstLookedNs < clock.timeoutNs() ? uplink.heardByFirst.get(shard) : 0;
+        int heard = 0;
+        for (ReplicaLink link : links) {
+            int bit = 1 << link.site.ordinal();
+            link.review(isWell && !core.hasSessions() && !isFirst, (heardByFirst & bit) != 0);
+            heard |= isWell && link.isHeard() ? bit : 0;
+        }
+        if (isFirst) {
+            uplink.heardByFirst.setOpaque(shard, heard);
+            uplink.firstLookedNs = clock.turnNs();
+        }
+    }
+
     private void choosePrimary() {
         latestEpoch = streamEpoch;
         for (ReplicaLink link : links) {
@@ -292,6 +311,14 @@ public final class Replicas {
     }
 
     private void chooseSource() {
+        if (links[0].socket.rests() && links[0].isServing()) {
+            // Its positions are old, and the first core finds that replica prompt.
+            for (Pace pace : paces) {
+                pace.aimAt(0);
+            }
+            streamPace.aimAt(0);
+            return;
+        }
         long front = 0;
         for (ReplicaLink link : links) {
             front = link.isServing() ? Math.max(front, link.position) : front;
@@ -320,7 +347,7 @@ public final class Replicas {
     }
 
     private void log(String choice) {
-        if (logsChoices) {
+        if (isFirst) {
             listener.log(choice);
         }
     }
@@ -356,7 +383,7 @@ public final class Replicas {
             return !lagging || position >= front;
         }
 
-        private void aimAt(long front) {
+        void aimAt(long front) {
             target = front;
             targetNs = clock.nowNs();
         }

@@ -5,6 +5,7 @@ import halyard.orders.Site;
 import halyard.venue.Geography;
 import halyard.venue.Venue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** The little that the links of a gateway's cores have in common. None of it is on the path of an order. Safe from any thread. */
 public final class Uplink {
@@ -21,6 +22,11 @@ public final class Uplink {
     final Venue venue;
     final CreditShares credit;
     final boolean sharesSockets;
+    /** By shard, a bit for each site that the first core hears. None, unless all is well with its stream. */
+    final AtomicIntegerArray heardByFirst;
+
+    /** When it last looked, on the loops' clock. */
+    volatile long firstLookedNs;
 
     private final AtomicBoolean hasCore = new AtomicBoolean();
 
@@ -34,6 +40,7 @@ public final class Uplink {
         this.site = site;
         this.settings = settings;
         this.sharesSockets = sharesSockets;
+        heardByFirst = new AtomicIntegerArray(venue.shardCount());
         credit = new CreditShares(venue.shardCount(), Math.max(1, orderCores));
     }
 

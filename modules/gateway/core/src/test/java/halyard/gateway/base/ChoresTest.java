@@ -15,34 +15,34 @@ class ChoresTest {
 
     @Test
     void anIdleCoreSleepsForAsLongAsItsChoresAllow() {
-        assertThat(chores.work(0)).isEqualTo(REST_NS);
+        assertThat(chores.work(0, TICK_NS)).isEqualTo(REST_NS);
         assertThat(done).hasToString("ab");
     }
 
     @Test
     void aTurnBetweenTicksDoesNoneButIsFollowedByOne() {
-        chores.work(0);
+        chores.work(0, TICK_NS);
 
-        assertThat(chores.work(TICK_NS / 2)).isEqualTo(TICK_NS);
+        assertThat(chores.work(TICK_NS / 2, TICK_NS)).isEqualTo(TICK_NS);
         assertThat(done).hasToString("ab");
-        assertThat(chores.work(TICK_NS)).isEqualTo(TICK_NS + REST_NS);
+        assertThat(chores.work(TICK_NS, TICK_NS)).isEqualTo(TICK_NS + REST_NS);
         assertThat(done).hasToString("abab");
     }
 
     @Test
     void aChoreThatCannotWaitRunsAlone() {
         waitOfBNs = 0;
-        chores.work(0);
+        chores.work(0, TICK_NS);
 
-        assertThat(chores.work(1)).isEqualTo(1);
+        assertThat(chores.work(1, TICK_NS)).isEqualTo(1);
         assertThat(done).hasToString("abb");
     }
 
     @Test
     void allRunOnceHurried() {
-        chores.work(0);
+        chores.work(0, TICK_NS);
         chores.hurry();
-        chores.work(1);
+        chores.work(1, TICK_NS);
 
         assertThat(done).hasToString("abab");
     }
