@@ -151,7 +151,17 @@ final class TestVenue implements AutoCloseable {
                         "{'account':399,'instrument':'" + instrument + "','client_id':'" + id + "','ref_id':'x'}";
                 await(() -> caller.post("/v1/orders/cancel", cancel).status() == 200);
             }
+            // Another firm may be on another core, whose links come back by themselves.
+            for (int firm = 1; firm < FIRMS; firm++) {
+                Caller other = caller(site, firm);
+                await(() -> knowsAllShards(other));
+            }
         }
+    }
+
+    private static boolean knowsAllShards(Caller caller) {
+        var answer = caller.get("/v1/instruments");
+        return answer.status() == 200 ? answer.ok().path("missing_shards").isEmpty() : answer.status() != 503;
     }
 
     /** Restarts South's replicas while West's are gone, which halts the shards, and resumes them in a new era. */
