@@ -270,7 +270,7 @@ public final class RestingOrders {
         } else {
             weights.onTerms(given);
             terms.create(order, at, given, limit);
-            weights.countExpiry(markets.of(Order.instrument(at)), given.expiresMicros, 1);
+            weights.countTerms(markets.of(Order.instrument(at)), given.expiresMicros, 1);
         }
     }
 
@@ -360,7 +360,7 @@ public final class RestingOrders {
         sessions.remove(order, at);
         if (Order.hasTerms(at)) {
             terms.forget(order, at);
-            weights.countExpiry(markets.of(Order.instrument(at)), terms.expiresMicros(at), -1);
+            weights.countTerms(markets.of(Order.instrument(at)), terms.expiresMicros(at), -1);
         }
         index.remove(order, at);
         orders.free(order, at);

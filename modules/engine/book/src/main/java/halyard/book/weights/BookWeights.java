@@ -36,6 +36,7 @@ public final class BookWeights {
     private final int[] byExpiry = new int[1 << INDEX_BITS];
 
     private volatile BookWeight[] byInstrument = {};
+    private int ordersWithTerms;
 
     public BookWeights(TermsTable terms, Ladders ladders, IntToLongFunction bookOf) {
         this.terms = terms;
@@ -47,6 +48,11 @@ public final class BookWeights {
     public BookWeight of(int instrument) {
         BookWeight[] all = byInstrument;
         return instrument < all.length ? all[instrument] : EMPTY;
+    }
+
+    /** Whether no order in any book has terms. */
+    public boolean areAllPlain() {
+        return ordersWithTerms == 0;
     }
 
     public int mostOrdersOf(int account, int instrument) {
@@ -77,7 +83,8 @@ public final class BookWeights {
     }
 
     /** Follows the coming of an order with terms, or with -1 its end. */
-    public void countExpiry(Market market, long expiresMicros, int sign) {
+    public void countTerms(Market market, long expiresMicros, int sign) {
+        ordersWithTerms += sign;
         if (expiresMicros != OrderTerms.NEVER) {
             of(market.instrument).countExpiry(sign, market.expiries.firstMicros());
             byExpiry[indexOf(expiresMicros / SPAN_MICROS, market.instrument)] += sign;

@@ -55,7 +55,7 @@ final class Guards {
 
     /** 0 if the session has no guard. */
     int graceOf(int session) {
-        Watch watch = watches.get(session);
+        Watch watch = watches.isEmpty() ? null : watches.get(session);
         return watch == null ? 0 : watch.graceMs;
     }
 

@@ -93,6 +93,8 @@ final class WorkRoom {
     private Round sinceMark = new Round();
     private long mark;
     private long nowMicros;
+    /** All the books together hold less than the budget, so none needs to be looked at. */
+    private boolean isLight;
 
     // The book that was weighed last, and what this round would have sent to it with that action.
     private final BookWeight book = new BookWeight();
@@ -114,6 +116,7 @@ final class WorkRoom {
         sinceMark.clear();
         plain.beginRound();
         mark = journalEnd;
+        isLight = false;
     }
 
     /** All that was counted must lie before {@code journalEnd}. */
@@ -127,6 +130,10 @@ final class WorkRoom {
             plain.beginRound();
             mark = journalEnd;
         }
+        isLight = census.openOrders() < BUDGET
+                && census.weights().areAllPlain()
+                && !beforeMark.hasHeavyTerms
+                && !sinceMark.hasHeavyTerms;
     }
 
     void setClock(long wallMicros) {
@@ -137,7 +144,7 @@ final class WorkRoom {
     void prepare(Attempt[] group, int count) {
         BookWeights weights = census.weights();
         long sum = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; !isLight && i < count; i++) {
             sum += weights.of(group[i].action.instrument).warm();
         }
         loaded = sum;
@@ -159,6 +166,10 @@ final class WorkRoom {
     }
 
     void count(Action action) {
+        if (isLight && !hasHeavyTerms(action)) {
+            return;
+        }
+        isLight = false;
         BookWeight resting = census.weights().of(action.instrument);
         if (isPlain(action, resting)) {
             charge(action, plain.chargeFor(action, resting, true));
@@ -167,9 +178,13 @@ final class WorkRoom {
         }
     }
 
+    private static boolean hasHeavyTerms(Action action) {
+        return action.hasTerms() && BookWeight.areHeavy(action.terms());
+    }
+
     private boolean isPlain(Action action, BookWeight resting) {
         return resting.isPlain()
-                && !(action.hasTerms() && BookWeight.areHeavy(action.terms()))
+                && !hasHeavyTerms(action)
                 && !sinceMark.hasHeavyTermsFor(action.instrument)
                 && !beforeMark.hasHeavyTermsFor(action.instrument);
     }
@@ -185,7 +200,7 @@ final class WorkRoom {
             sent.reachesStops = reachesStops;
             addWhatMayRest(action, sent.mayRest);
         }
-        if (BookWeight.areHeavy(action.terms())) {
+        if (hasHeavyTerms(action)) {
             sent.hasHeavyTerms = true;
             sinceMark.hasHeavyTerms = true;
         }

@@ -117,6 +117,28 @@ class WorkRoomTest {
         assertThat(isWithinBudget()).isFalse();
     }
 
+    @Test
+    void sweepsOfPlainBooksPayOnceTheShardHoldsTheBudget() {
+        rest(1, WorkRoom.BUDGET / 2);
+        rest(2, WorkRoom.BUDGET / 2 - 1);
+        matchAll();
+        rest(3, WorkRoom.BUDGET / 2);
+        matchAll();
+        sweep(1, 2, 3);
+        rest(4, WorkRoom.BUDGET / 2);
+        assertThat(room.hasRoomFor(sweepOf(4))).isFalse();
+    }
+
+    private void sweep(int... instruments) {
+        for (int instrument : instruments) {
+            room.count(sweepOf(instrument));
+        }
+    }
+
+    private Action sweepOf(int instrument) {
+        return order(instrument, Side.BUY, 100L * WorkRoom.BUDGET, 100);
+    }
+
     /** Whether an order that is over its firm's share may go. */
     private boolean isWithinBudget() {
         terms.peak = 1;
