@@ -126,7 +126,7 @@ public final class History implements AutoCloseable {
         index.noted().addAction(action, result, Place.of(end(), startInBlock, 0));
     }
 
-    /** Tells the position of an action that was just noted. It lets {@link #readRecentAction} find it. */
+    /** Tells the position of an action that was just noted. Its repeats are then quicker. */
     public void notePosition(int startInBlock, long position) {
         index.landmarks.note(startInBlock, position);
     }
@@ -206,10 +206,10 @@ public final class History implements AutoCloseable {
 
     /**
      * Says that this ID will soon be looked up. IDs that are announced together share their cache misses, which makes
-     * each lookup several times cheaper.
+     * each lookup several times cheaper. Returns a hint for {@link #readPrefetchedAction}.
      */
-    public void prefetch(int account, int instrument, ClientId id) {
-        index.prefetch(account, instrument, id);
+    public int prefetch(int account, int instrument, ClientId id) {
+        return index.prefetch(account, instrument, id);
     }
 
     /** False while the index is being loaded or rebuilt, when lookups may wait for as long as that takes. */
@@ -255,9 +255,9 @@ public final class History implements AutoCloseable {
         return index.readAction(account, instrument, id, out);
     }
 
-    /** A short cut for {@link #lookUp} and {@link #readAction} together. False says nothing: the action may still be elsewhere. */
-    public boolean readRecentAction(int account, int instrument, ClientId id, StoredAction out) {
-        return index.readRecentAction(account, instrument, id, out);
+    /** A short cut for {@link #lookUp} and {@link #readAction} together. False says nothing, and a stale hint does no harm. */
+    public boolean readPrefetchedAction(int hint, int account, int instrument, ClientId id, StoredAction out) {
+        return index.readPrefetchedAction(hint, account, instrument, id, out);
     }
 
     /** Tells what became of an ID whose order, if it made one, is not open. Returns false if that is pending. */

@@ -157,12 +157,14 @@ final class IdIndex {
         }
     }
 
-    void prefetch(int account, int instrument, ClientId id) {
-        prefetchedAccounts[prefetchedCount] = account;
-        prefetchedHashes[prefetchedCount++] = hasher.hash(account, instrument, id);
+    int prefetch(int account, int instrument, ClientId id) {
+        int index = prefetchedCount++;
+        prefetchedAccounts[index] = account;
+        prefetchedHashes[index] = hasher.hash(account, instrument, id);
         if (prefetchedCount == MAX_PREFETCHED) {
             finishPrefetches();
         }
+        return index;
     }
 
     @Nullable
@@ -214,16 +216,13 @@ final class IdIndex {
         return probe == null ? null : probe.findings;
     }
 
-    boolean readRecentAction(int account, int instrument, ClientId id, StoredAction out) {
+    boolean readPrefetchedAction(int prefetch, int account, int instrument, ClientId id, StoredAction out) {
         finishPrefetches();
-        key.set(account, instrument, id, hasher.hash(account, instrument, id));
-        return recent.readAnswer(key, landmarks, out);
+        key.set(account, instrument, id, 0);
+        return recent.readWarmedAnswer(prefetch, key, landmarks, out);
     }
 
     boolean readAction(int account, int instrument, ClientId id, StoredAction out) {
-        if (readRecentAction(account, instrument, id, out)) {
-            return true;
-        }
         Findings findings = find(account, instrument, id);
         if (findings == null) {
             return false;
@@ -233,7 +232,8 @@ final class IdIndex {
         }
         if (Place.blockOffset(findings.actionPlace()) >= tail.start()) {
             long place = findings.actionPlace();
-            boolean whole = tailReader.readGroup(place, tail.end(), out);
+            boolean whole = tailReader.readAnswerIfOf(key, place, landmarks, out)
+                    || tailReader.readGroup(place, tail.end(), out);
             awaitsEndOfGroup |= !whole;
             return whole;
         }

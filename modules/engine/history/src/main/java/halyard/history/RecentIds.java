@@ -6,6 +6,7 @@ import halyard.events.EventBlock;
 import halyard.orders.Action;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class RecentIds {
     private final Spare<RecentTable> spare;
 
     private final long[] warmedPlaces = new long[IdIndex.MAX_PREFETCHED];
+    private final long[] placesByIndex = new long[IdIndex.MAX_PREFETCHED];
+    private final int[] missingIndexes = new int[IdIndex.MAX_PREFETCHED];
     private final int[] warmedBlocks = new int[IdIndex.MAX_PREFETCHED];
     private final DirectBuffer[] warmedBuffers = new DirectBuffer[IdIndex.MAX_PREFETCHED];
     private final IdKey reservedKey = new IdKey();
@@ -49,6 +52,7 @@ final class RecentIds {
         this.settings = storage.settings;
         this.tail = tail;
         reader = new PlaceReader(tail);
+        Arrays.fill(placesByIndex, NO_PLACE);
         spare = new Spare<>(storage, "tables", this::makeFullTable);
         active = smallTable(1);
         tables.add(active);
@@ -105,8 +109,15 @@ final class RecentIds {
         }
     }
 
-    /** Loads what repeats of these IDs would read. Moves those that no table has to the front, and returns their number. */
+    /**
+     * Loads what repeats of these IDs would read, and keeps their places for {@link #readWarmedAnswer}. Moves those that no table has to the
+     * front, and returns their number.
+     */
     int warm(long[] hashes, int[] accounts, int count, Landmarks landmarks) {
+        for (int i = 0; i < count; i++) {
+            missingIndexes[i] = i;
+            placesByIndex[i] = NO_PLACE;
+        }
         int missing = count;
         // Most are in the newest table, and need no line of the others.
         for (int newer = tables.size(); newer > 0 && missing > 0; newer--) {
@@ -118,8 +129,10 @@ final class RecentIds {
                 long place = firstAction(table, hashes[i]);
                 if (place != NO_PLACE) {
                     warmedPlaces[found++] = place;
+                    placesByIndex[missingIndexes[i]] = place;
                 } else {
                     hashes[kept] = hashes[i];
+                    missingIndexes[kept] = missingIndexes[i];
                     accounts[kept++] = accounts[i];
                 }
             }
@@ -129,15 +142,12 @@ final class RecentIds {
         return missing;
     }
 
-    /** Copies the answer to the key's action, if that lies whole in one block of the tail. False says nothing. */
-    boolean readAnswer(IdKey key, Landmarks landmarks, StoredAction out) {
-        for (int i = tables.size() - 1; i >= 0; i--) {
-            long place = firstAction(tables.get(i), key.hash);
-            if (place != NO_PLACE) {
-                return reader.readAnswerIfOf(key, place, landmarks, out);
-            }
-        }
-        return false;
+    /** Copies the answer to an action, if that lies whole in one block of the tail and its ID had this index in the last {@link #warm}. */
+    boolean readWarmedAnswer(int index, IdKey key, Landmarks landmarks, StoredAction out) {
+        long place = placesByIndex[index];
+        return place != NO_PLACE
+                && Place.blockOffset(place) >= tail.start()
+                && reader.readAnswerIfOf(key, place, landmarks, out);
     }
 
     /** Whether this hash may be in the part of the tail that the runs don't cover. */

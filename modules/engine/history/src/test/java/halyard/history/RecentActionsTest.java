@@ -44,10 +44,21 @@ class RecentActionsTest {
         replica.check(taker);
     }
 
+    @Test
+    void anothersHintFindsNothing() {
+        Replica replica = tradeWithNotes(IdHasher.BITS);
+        ScopedId first = replica.market.keys.get(0);
+        ScopedId other = replica.market.freshKey();
+        int hint = replica.history.prefetch(first.account(), first.instrument(), first.id());
+
+        assertThat(replica.history.readPrefetchedAction(hint, other.account(), other.instrument(), other.id(), stored))
+                .isFalse();
+    }
+
     /** It also checks whatever it gets. */
     private boolean readRecent(Replica replica, ScopedId key) {
-        replica.history.prefetch(key.account(), key.instrument(), key.id());
-        if (!replica.history.readRecentAction(key.account(), key.instrument(), key.id(), stored)) {
+        int hint = replica.history.prefetch(key.account(), key.instrument(), key.id());
+        if (!replica.history.readPrefetchedAction(hint, key.account(), key.instrument(), key.id(), stored)) {
             return false;
         }
         assertThat(replica.market.state(key)).isEqualTo(IdState.SEQUENCED);

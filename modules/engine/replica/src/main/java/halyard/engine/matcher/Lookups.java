@@ -126,7 +126,7 @@ final class Lookups {
         int cancelCount = 0;
         for (int i = 0; i < grouped; i++) {
             Action action = group[i].action;
-            history.prefetch(action.account, action.instrument, action.clientId);
+            group[i].hint = history.prefetch(action.account, action.instrument, action.clientId);
             if (action.kind == ActionKind.CANCEL && group[i].ticket != Question.NO_TICKET) {
                 cancels[cancelCount++] = action;
             }
@@ -195,7 +195,7 @@ final class Lookups {
             }
             // Nearly all of a storm's repeats end here.
             if (!replies.isBackedUp()
-                    && history.readRecentAction(action.account, action.instrument, action.clientId, stored)) {
+                    && history.readPrefetchedAction(question.hint, action.account, action.instrument, action.clientId, stored)) {
                 return sendStored(question, replies);
             }
         }
@@ -287,6 +287,7 @@ final class Lookups {
     private final class Lookup extends Question {
         boolean isArriving;
         long hash;
+        int hint;
 
         @Override
         public boolean getAsBoolean() {

@@ -33,6 +33,7 @@ public final class KnownIds {
     private final LongArrayList markOffsets = new LongArrayList();
     private final LongArrayList markNumbers = new LongArrayList();
     private long firstUnmatched;
+    private boolean hasMetRepeat;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
@@ -104,6 +105,7 @@ public final class KnownIds {
         while (!screenOwnIds(group, count, hashCount)) {
             Thread.onSpinWait();
         }
+        hasMetRepeat = false;
     }
 
     IdState ofOwnId(Attempt attempt) {
@@ -113,6 +115,7 @@ public final class KnownIds {
             attempt.historyReaches = firstUnmatched;
         }
         IdState state = latest.find(attempt.ownHash, attempt.action, attempt.action.clientId);
+        hasMetRepeat |= state == IdState.SEQUENCED;
         return state != IdState.ABSENT ? state : attempt.ownInHistory;
     }
 
@@ -214,27 +217,31 @@ public final class KnownIds {
         IdScreen screen = history.screen();
         long screenedUpTo = numberBefore(screen.recentFrom());
         boolean withRecent = screenedUpTo < latest.next() + GROUP * SequencedIds.PLACES_AN_ACTION - latest.capacity();
+        // A repeat would pass every part of the screen. Amid a storm of them, the latest IDs are asked first.
+        boolean isStorm = hasMetRepeat;
+        loaded += isStorm ? latest.warmLines(hashes, hashCount) + latest.warmPlaces(hashes, hashCount) : 0;
+        int unwarmed = isStorm ? 0 : hashCount;
         int doubts = 0;
         for (int i = 0; i < count; i++) {
             Action action = group[i].action;
             // A mass cancel is in no index until its sweep has ended.
             group[i].ownInHistory = MassCancel.isStandIn(action) ? IdState.PENDING : IdState.ABSENT;
             group[i].historyReaches = withRecent ? firstUnmatched : screenedUpTo;
-            if (withRecent || !screen.isPlainlyRecent(action.clientId)) {
+            if (isStorm && isAmongLatest(group[i])) {
+                group[i].ownInHistory = IdState.PENDING;
+            } else if (withRecent || !screen.isPlainlyRecent(action.clientId)) {
                 screenHashes[doubts] = screen.hash(action.account, action.instrument, action.clientId);
                 screenAccounts[doubts] = action.account;
                 screened[doubts++] = i;
             }
         }
-        loaded += latest.warmLines(hashes, hashCount)
+        loaded += latest.warmLines(hashes, unwarmed)
                 + screen.warm(screenHashes, screenAccounts, doubts, withRecent)
-                + latest.warmPlaces(hashes, hashCount);
+                + latest.warmPlaces(hashes, unwarmed);
         for (int i = 0; i < doubts; i++) {
             Attempt attempt = group[screened[i]];
             Action action = attempt.action;
-            if (isAmongLatest(attempt)) {
-                attempt.ownInHistory = IdState.PENDING; // A repeat would pass every part of the screen.
-            } else if (screen.mayHold(
+            if (screen.mayHold(
                     screenHashes[i], action.account, action.instrument, action.clientId, withRecent)) {
                 attempt.ownInHistory = IdState.PENDING;
             }
