@@ -2,7 +2,6 @@ package halyard.book.memory;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
 
 /**
@@ -23,7 +22,6 @@ public final class Slab {
     /** Whole cache lines, so that records touch as few as they can. */
     private static final int FIRST_RECORD = MAX_RECORD_WORDS;
 
-    private static final int LINE_WORDS = BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
     private static final int FIRST_PAGE_WORDS = 256;
     private static final int FIRST_PAGE_COUNT = 64;
     private static final int FIRST_PAGE_GROWTH = 4;
@@ -74,16 +72,6 @@ public final class Slab {
             }
         }
         return allocate(words);
-    }
-
-    /** Loads the records that this many calls of {@link #allocate} would make anew. The result means nothing, but must be kept. */
-    public long warmNew(int count, int words) {
-        long sum = 0;
-        int last = Math.min(capacity, end + count * words);
-        for (int word = end; word < last; word += LINE_WORDS) {
-            sum += get(word, 0);
-        }
-        return sum;
     }
 
     public void free(int record, int words) {

@@ -97,11 +97,6 @@ public final class OrderTable {
         }
     }
 
-    /** See {@link Slab#warmNew}. */
-    public long warmNew(int count) {
-        return records.warmNew(count, Order.WORDS);
-    }
-
     /** Loads the rest of what the end of an order touches, outside its queue. The result means nothing, but must be kept. */
     public long warmAround(long at) {
         return annexes.warm(at) + Order.older(at(Order.newer(at))) + Order.newer(at(Order.older(at)));

@@ -74,7 +74,6 @@ public final class Prefetcher {
         long orders = resting.table().origins();
         long nodes = resting.ladders().origins();
         long sum = resting.weights().warm(actions, Math.min(count, GROUP))
-                + resting.table().warmNew((int) ((end - news) / ROW))
                 + loadHeads(first, end)
                 + loadOrders(first, news, orders)
                 + loadNeighbours(first, news, orders, resting.table().annexOrigins());

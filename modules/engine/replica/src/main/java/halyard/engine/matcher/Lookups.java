@@ -195,7 +195,8 @@ final class Lookups {
             }
             // Nearly all of a storm's repeats end here.
             if (!replies.isBackedUp()
-                    && history.readPrefetchedAction(question.hint, action.account, action.instrument, action.clientId, stored)) {
+                    && history.readPrefetchedAction(
+                            question.hint, action.account, action.instrument, action.clientId, stored)) {
                 return sendStored(question, replies);
             }
         }

@@ -241,8 +241,7 @@ public final class KnownIds {
         for (int i = 0; i < doubts; i++) {
             Attempt attempt = group[screened[i]];
             Action action = attempt.action;
-            if (screen.mayHold(
-                    screenHashes[i], action.account, action.instrument, action.clientId, withRecent)) {
+            if (screen.mayHold(screenHashes[i], action.account, action.instrument, action.clientId, withRecent)) {
                 attempt.ownInHistory = IdState.PENDING;
             }
         }
