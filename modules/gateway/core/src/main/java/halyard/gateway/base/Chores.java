@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * A core's housekeeping. Any turn may leave work for any chore, so all run within a tick of each turn, but no more often.
+ * A core's housekeeping. Any turn may leave work for any chore, so all run within a tick of each turn, but hardly more often.
  * A chore also runs when the wait that it asked for is over. So a busy core's turns do none, and an idle core sleeps.
  */
 public final class Chores {
@@ -28,7 +28,8 @@ public final class Chores {
 
     /** Call it in each turn. Returns when the next must be. An idle core gives a longer tick than {@link #TICK_NS}. */
     public long work(long nowNs, long tickNs) {
-        boolean isTick = nowNs >= nextTickNs;
+        // A little early is better than one more turn.
+        boolean isTick = nowNs >= nextTickNs - TICK_NS / 4;
         if (isTick) {
             nextTickNs = nowNs + tickNs;
         }
