@@ -91,14 +91,14 @@ public final class KnownIds {
 
     /** Must precede all else that is asked of these attempts. Their cache misses overlap. */
     void prepare(Attempt[] group, int count) {
-        int hashCount = 0;
+        int hashCount = count;
         for (int i = 0; i < count; i++) {
             Attempt attempt = group[i];
             Action action = attempt.action;
             attempt.ownHash = latest.hash(action, action.clientId);
             attempt.refHash = action.kind == ActionKind.CANCEL ? latest.hash(action, action.refId) : attempt.ownHash;
             attempt.refInHistory = IdState.PENDING;
-            hashes[hashCount++] = attempt.ownHash;
+            hashes[i] = attempt.ownHash;
             hashes[hashCount] = attempt.refHash;
             hashCount += action.kind == ActionKind.CANCEL ? 1 : 0;
         }
@@ -219,7 +219,7 @@ public final class KnownIds {
         boolean withRecent = screenedUpTo < latest.next() + GROUP * SequencedIds.PLACES_AN_ACTION - latest.capacity();
         // A repeat would pass every part of the screen. Amid a storm of them, the latest IDs are asked first.
         boolean isStorm = hasMetRepeat;
-        loaded += isStorm ? latest.warmLines(hashes, hashCount) + latest.warmPlaces(hashes, hashCount) : 0;
+        loaded += isStorm ? latest.warmLines(hashes, hashCount) + latest.warmPlaces(hashes, 0, hashCount) : 0;
         int unwarmed = isStorm ? 0 : hashCount;
         int doubts = 0;
         for (int i = 0; i < count; i++) {
@@ -237,7 +237,7 @@ public final class KnownIds {
         }
         loaded += latest.warmLines(hashes, unwarmed)
                 + screen.warm(screenHashes, screenAccounts, doubts, withRecent)
-                + latest.warmPlaces(hashes, unwarmed);
+                + latest.warmPlaces(hashes, count, unwarmed);
         for (int i = 0; i < doubts; i++) {
             Attempt attempt = group[screened[i]];
             Action action = attempt.action;

@@ -130,9 +130,9 @@ public final class SequencedIds {
     }
 
     /** The same for the places of those that are here, which their lines name. */
-    long warmPlaces(long[] hashes, int count) {
+    long warmPlaces(long[] hashes, int from, int to) {
         long sum = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = from; i < to; i++) {
             long line = lineAt((int) hashes[i]);
             int slot = Integer.numberOfTrailingZeros(slotsTagged(line, hashes[i]) | 1 << SLOTS);
             sum += UnsafeApi.getLong(placeAt(numberIn(line, slot)));
