@@ -345,7 +345,7 @@ public final class Action {
         }
         // The last word ends with the action. Bytes of it that lie before the rest are shifted out.
         long last = sent.getLong(at + length - Long.BYTES) ^ sequenced.getLong(start + length - Long.BYTES);
-        return (differs | last >>> (from + Long.BYTES - length) * Byte.SIZE) == 0;
+        return (differs | (last >>> ((from + Long.BYTES - length) * Byte.SIZE))) == 0;
     }
 
     /** Passes over an action without terms. */
