@@ -54,6 +54,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [order-path](order-path.md) | A sequencer and a matcher, cheap repeats, and what bounds the path now. |
 | [crews](crews.md) | Shards that share a thread and their connections, and what is left of the tail. |
 | [engine-cost](engine-cost.md) | What an action costs the sequencer and the matcher, an order's 256 bytes, and large uncrosses. |
+| [plain-matcher](plain-matcher.md) | The cache misses that rare features cost plain orders, and a repeat in one pass. |
 | [hot-shard](hot-shard.md) | Why the hot matcher and sequencer slowed in an overload, and what is left at 1.2 million a second. |
 | [idle-cores](idle-cores.md) | A thread for feeds, where background work runs and writes, and what the machine allows. |
 | [heartbeats](heartbeats.md) | Idle sessions, the listing at a logon, and clients that all move at once. |
