@@ -32,10 +32,34 @@ It must not be [cold](bugs/cold-port-rejects.md), so it keeps its links, the dir
 | --- | --- |
 | It doesn't follow, and jumps to a status's position when a session comes | It would miss trips and busts, and every reader would need a second way to start. Not built. |
 | It follows like any other | A packet for each block and each idle core, on the hot sequencer. |
-| **The replica lets a link without topics rest for 10 ms,** and then sends one empty excerpt for all the blocks | The gateway needs no code for it. A control, or any request, ends the rest. |
+| **The replica lets a link without topics rest for 50 ms,** and then sends one empty excerpt for all the blocks | The gateway needs no code for it. A control, or any request, ends the rest. |
 
 The matcher only knows that a block has some rare event. A FIX mark is one, and a crowd makes thousands a second, so a rest that was broken for nothing isn't broken again.
+
+**The wrong guess** was that this would be enough, with a rest of 10 ms. `halyard costs` agreed, since it sees no wake-up and its time passes only with actions.
+On a calm machine at the peak, the p50 rose from 0.4.0's 3.8–4.1 ms to 4.5–4.8, and threads that carried no order took about 2.5 more cores. By our count, statuses, excerpts and the tick behind each woke every one of some 60 idle threads up to 1,000 times a second.
+
+| option | judgement |
+| --- | --- |
+| One thread for all listeners, and cores that dial only when they are needed | Leaves 27 threads at the full rate, and placement must then avoid the cold ones. Not built. |
+| An idle thread sleeps through its packets | The sequencers still send them, and a listener can't. Not built. |
+| Rarer statuses, and longer limits on silence | A core would vouch for its listings for a second or two after it was cut off. Not built. |
+| **Rarer statuses while the first core hears that replica** | An idle core pings every 400 ms, gets a status for each ping and for each change, and has no 1 ms tick. It wakes its links when a session comes, or when the first core has any doubt or stalls. |
 
 ### The price at the replicas
 
 A default local cluster's replica now has about 70 links, against 9. So its turn visits them only when one has asked for something or statuses are due, and it sends eight routine statuses a turn. All 70 would hold up a turn for about 0.4 ms, by the cost of a send.
+
+## Each change
+
+Ratios to 0.4.0 by [`halyard costs`](costs.md), from one run each on a busy machine, with one seed. All include the plain path for orders, which landed at the same time. They are from before links rested their statuses.
+
+| | turn | gateway |
+| --- | ---: | ---: |
+| **as built** | **0.35** | **0.47** |
+| chores in every turn | 0.71 | 0.48 |
+| idle cores follow every block | 0.63 | 0.55 |
+| 512 sessions spread over three cores, not two | 0.43 | 0.51 |
+| all 512 on one core | 0.25 | 0.37 |
+
+The last row flatters one core, since this method has no system calls, and those are most of a crowd's cost.
