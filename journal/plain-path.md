@@ -36,7 +36,7 @@ These are ratios from `halyard costs --only gateway --rounds 90`, one run each, 
 | In its place the ring's lookahead, with packed records, one encoding and fewer objects on an ack's way | fd16ee16 | 0.81 | 0.89 |
 | With readers found in pages and not by a hash, and flat fill reports | fd16ee16 | 0.87 | 0.83 |
 
-The last row is worse for quotes than the one before, though its profile is the same. We take that for noise. Making a session one object was not timed by itself.
+The last row is worse for quotes than the one before, though its profile is the same. We take that for noise. Making a session one object was not timed by itself. None of this has been timed with real sockets, whose buffers are pooled, so the lookahead may gain less there.
 
 Against 0.4.0, with each core's own links:
 
@@ -74,5 +74,5 @@ What could get there is to write a block's reports into one arena as they are de
 
 ## What it costs
 
-The package grew from about 2,900 lines to 3,900, since the general path keeps every rule and the ring comes on top.
+The package grew from about 2,800 lines to 3,900, since the general path keeps every rule and the ring comes on top.
 An attempt that has waited for credit stays on the general path, and so do all others of its shard while any wait. So an overloaded gateway gains little from the ring.
