@@ -15,6 +15,7 @@ final class Packer {
     private static final int LEAST_AHEAD = 16;
 
     /** The batches between two offsets. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Packed(long start, long end, byte[] zstd) {}
 
     private final Standing self;

@@ -28,6 +28,7 @@ final class Parcels {
     private static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
     private static final int HEADER_LENGTH = BODY + ParcelEncoder.BLOCK_LENGTH + ParcelEncoder.zstdHeaderLength();
 
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Hand(Worker worker, byte[] scratch) {}
 
     private static final class Job {

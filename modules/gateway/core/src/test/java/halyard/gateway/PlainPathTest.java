@@ -186,7 +186,7 @@ class PlainPathTest {
         }
 
         private long price() {
-            return 120 + random.nextInt(16);
+            return 120L + random.nextInt(16);
         }
 
         private String newId() {

@@ -17,13 +17,12 @@ public final class Checkpoints {
     private boolean requested;
     private long installs;
     private long journalOffset;
-    private long historyOffset;
     private long dueAtOffset;
 
     public Checkpoints(MatcherParts parts, Worker worker) {
         this.parts = parts;
         this.worker = worker;
-        onInstalled(parts.matcher().offset(), parts.matcher().state().historyOffset, 0);
+        onInstalled(parts.matcher().offset(), 0);
     }
 
     /** The thread that does all work on checkpoint files, in order. */
@@ -114,16 +113,15 @@ public final class Checkpoints {
         };
         parts.history()
                 .sync(() -> worker.run(rename, () -> {
-                    onInstalled(atJournalOffset, events.offset(), length);
+                    onInstalled(atJournalOffset, length);
                     then.run();
                 }));
     }
 
-    private void onInstalled(long atJournalOffset, long atHistoryOffset, long length) {
+    private void onInstalled(long atJournalOffset, long length) {
         installing = false;
         installs++;
         journalOffset = atJournalOffset;
-        historyOffset = atHistoryOffset;
         scheduleAfter(atJournalOffset, length);
     }
 

@@ -53,7 +53,7 @@ abstract class EncodingClient implements Client {
     @Override
     public long warm() {
         DirectBuffer room = link.claim(Frames.ROOM);
-        return room.getByte(0) + room.getByte(CACHE_LINE_LENGTH) + room.getByte(2 * CACHE_LINE_LENGTH);
+        return (long) room.getByte(0) + room.getByte(CACHE_LINE_LENGTH) + room.getByte(2 * CACHE_LINE_LENGTH);
     }
 
     @Override

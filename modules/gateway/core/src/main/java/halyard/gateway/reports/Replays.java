@@ -38,7 +38,7 @@ final class Replays {
             .thenComparing(each -> each.kind.isRecent())
             .thenComparing(each -> each.place, EARLIEST_FIRST)
             .thenComparingLong(each -> each.serial));
-    private final Map<Reader, Replay> byReader = new IdentityHashMap<>();
+    private final IdentityHashMap<Reader, Replay> byReader = new IdentityHashMap<>();
     private long lastSerial;
 
     /**
