@@ -76,22 +76,23 @@ final class SlowLinkTest extends Scenario {
 
     @Test
     void aDetourEndsUnderLoadThoughSouthHadToDropNorthsBatches() {
-        takeTheDetour();
-        assertThat(Operator.handOver(venue, venue.venue, north, Site.WEST)).isEmpty();
-        trade(west, 1);
+        // South can't take them beside West's until it has the new epoch's start record.
         isolate(south);
-        longestPauseWhileTrading(west, 100 * MS);
-        runUntil(
-                "North's turn",
-                SECOND,
-                () -> Operator.handOver(venue, venue.venue, west, Site.NORTH).isEmpty());
+        longestPauseWhileTrading(north, 100 * MS);
+        restartProcess(north);
+        runUntil("a new epoch", 3 * SECOND, () -> venue.primaryOf(0).isPresent());
+        runUntil("North's turn", 10 * SECOND, () -> north.isIn(Phase.PRIMARY));
         network.heal();
-        narrow(north, south, BYTES_A_SECOND);
-        longestPauseWhileTrading(north, 2 * SECOND);
-        network.heal();
+        venue.onLog(line -> {
+            if (line.text().contains(DETOUR)) {
+                world.after(0, network::heal);
+            }
+        });
+        narrow(north, south, BYTES_A_SECOND / 2);
 
-        longestPauseWhileTrading(north, 2 * SECOND);
+        longestPauseWhileTrading(north, 3 * SECOND);
 
+        assertThat(timesLogged(DETOUR)).isOne();
         assertThat(lackedBy(south)).isNotPositive();
     }
 
