@@ -8,6 +8,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [prior-art](prior-art.md) | What other sequencers taught us, and why there is no consensus library or coordinator. |
 | [replication](replication.md) | Offsets, one status message, recovery and the operator's override. |
 | [takeover](takeover.md) | Losing a site in one round trip to West, a standby far behind, and three wrong answers around overrides. |
+| [lagging-standby](lagging-standby.md) | Filling a standby that is far behind, and feeding it around a slow link. |
 | [witness](witness.md) | Restarting a process while another site is away. |
 | [pledges](pledges.md) | Rebooting, or changing a disk, while another site is away. |
 | [seats](seats.md) | Keeping a replaced site out, whatever a venue file says. |

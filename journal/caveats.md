@@ -20,7 +20,7 @@ An *issue* is in the README's known issues, and a *limit* in its limits. What is
 | L13 | A repeat is not always whole | AvgPx is fixed, but for [older orders](bugs/known-07-reports-lack-history.md), an issue. The archive's wait now ends in time. HTTP's 100,000 fills are by design. |
 | L14 | The 2 s are for one lost site | By design. |
 | L15 | A reboot while a site is away halts | Limit. |
-| L16 | A standby far behind | [Issue](bugs/known-27-standby-far-behind.md). |
+| L16 | A standby far behind | [Much quicker](lagging-standby.md), and what remains is a stated limit. |
 | L17 | Seven syncs for an election | Now two, and still [an issue](bugs/known-13-slow-syncs-stop-acks.md). |
 | L18 | Answers after 2 s, and late orders | [Fixed](bugs/known-25-pipelined-answers-over-2s.md), but for L21's issue. A request that carries no time is a limit. |
 | L19 | "Unknown" in place of a reject | Limit. |

@@ -13,16 +13,11 @@ A model reader of the manual at 7131027 found 21 pairs of statements that could 
 | A backup of a folder that is behind | It fails, unless `--as-is` is given. |
 | Which IDs of a chain `ref_id` may name | Any, over HTTP, WebSocket and FIX. The binary protocol takes the new's. |
 
-## The stronger statement is a listed bug
-
-| subject | bug |
-| --- | --- |
-| A takeover in 2 s, with a standby far behind | [standby far behind](bugs/known-27-standby-far-behind.md) |
-
 ## The stronger statement can't hold
 
 | subject | why |
 | --- | --- |
+| A takeover in 2 s, however far behind the standby is | [What it missed must cross a link first](lagging-standby.md). |
 | A handover rejects no order | Its successor may fail or stall, and promise 5 forbids a queue with no limit. Orders wait for one takeover timeout. |
 | With two replicas away, one that comes back ends the rejects | One that has rebooted can't show that its disk is current, and the replica that stayed may lack what the other two acked. |
 | A resubmission is always looked up | Waiting lookups take memory, and a disk can be slower than any flood. Past their limit the answer is a reject, which says nothing of an earlier attempt. |

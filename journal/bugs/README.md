@@ -354,7 +354,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [On two slow cores, the demo missed its time limits](demo-on-two-slow-cores.md)
 - [A shard that was far past its capacity changed primary with no fault](known-15-cold-venue-takeovers.md)
 - [With a lowered memory budget, an engine could not start on its own folder](known-16-lowered-budget.md)
-- [Open: with the standby far behind, a takeover needs over 2 s](known-27-standby-far-behind.md)
+- [With the standby far behind, a takeover needed over 2 s](known-27-standby-far-behind.md)
 - [A shard moved to a replica that was rebuilding its ID index](leads-while-index-is-rebuilt.md)
 - [A lost archive that nobody read had no note](lost-archive-has-no-note.md)
 - [A history that had lost its end took one peer's word for it](lost-history-end-trusts-one-peer.md)

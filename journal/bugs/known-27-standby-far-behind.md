@@ -1,4 +1,4 @@
-# Open: with the standby far behind, a takeover needs over 2 s
+# With the standby far behind, a takeover needed over 2 s
 
 ## Found by
 
@@ -28,14 +28,16 @@ West leads at once, but nothing is final until South has all that it missed. Pas
 
 ## Fix
 
-None worked. We gave the copy four times the window, in case it waited for its own grants:
+[Packing ahead, more room and a longer journal in West](../lagging-standby.md) brought 10 million entries under 2 s. The time still grows with the backlog.
+
+At first nothing worked. We gave the copy four times the window, in case it waited for its own grants:
 
 | South was away for | 5 s | 15 s | 30 s | 60 s | 120 s |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | acks stopped for, s | 1.04 | 2.24 | 3.91 | 7.51 | 14.8 |
 | with the wider window | 1.04 | 2.24 | 3.91 | 7.50 | 14.8 |
 
-So the link is the limit. More connections or compression, as the journal's backlog has, would only move it.
+So we took the link for the limit. More connections or compression, as the journal's backlog has, would only move it.
 
 **While a copy means all that came before, no fix exists.** An ack needs two sites, South is the only second one, and it can have been away for any time. So any amount must cross a link of finite speed first.
 
@@ -71,8 +73,8 @@ More protocol could mend the last two. Nothing mends the first: entries can't be
 
 ## Cost
 
-None, since nothing was changed.
+Up to 384 MB of an engine's heap, and spare disk in West.
 
 ## Test
 
-`LaggingStandbyTest.acksResumeWithinTwoSecondsWhenSouthLacksMoreThanWestKeepsOfItsJournal`, which is expected to fail. `theFirstAckAfterThatDoesNotDependOnWestsDisk` is the story that the prototype can't pass. `LongTakeoverTest.whileTheStandbyIsBeingFilled` shows the answers.
+`LaggingStandbyTest.acksResumeWithinTwoSecondsWhenSouthLacksManyTimesWhatANearSiteKeepsOfItsJournal`. `theFirstAckAfterThatDoesNotDependOnWestsDisk` is the story that the prototype can't pass. `LongTakeoverTest.whileTheStandbyIsBeingFilled` shows the answers.
