@@ -76,6 +76,8 @@ Behind a narrow link there, South lacked 410 KB and acks stopped for 1,284 ms. W
 One run of the first version ended with 10,550 actions unanswered for 30 s, after North had returned and got its shards back. `check` found nothing wrong in its sample, and its logs were not kept.
 Two backups that each took the detour by the other could have done that, and now can't, but that cause is a guess. It did not recur in four later runs of that size.
 
+`halyard chaos --only slow-link` broke promise 5 once, with 42 answers after about 2 s, while its load ran 1.2 s late on eight starved cores. The same seed passed with all cores. We didn't rule the link out.
+
 ## What the test bed hides
 
 Its relays have a delay, a window and a shared bandwidth, but no loss and no slow start. Lanes are new or idle connections, so on a real network they start slowly. A model adds 0.5 s for that with Linux's first window, and 0.25 s with one of 128 segments. So 10 million would stay under 2 s, but 2 million would take 0.85 to 1.1 s.
@@ -86,4 +88,5 @@ All sites share one fast disk, and only the hot shard was behind. If all four ar
 - **Dialling the lanes with the link.** They open about 55 ms after the election, and with them open West could also begin a trip before it. Dials overlap, so each lane would need several under way, and a healed link would bring dozens of handshakes at once.
 - **The time still grows with the backlog,** by about 55 ms a million entries here, since [a journal with a hole is no copy](bugs/known-27-standby-far-behind.md#a-journal-with-a-hole-built-and-not-kept). If West restarts, it offers only the journal since its checkpoint.
 - **A slow link still costs rejects,** 8 and 26% in two runs, since gateways' orders cross it too, beside batches that the primary goes on sending.
+- A vote waits until the voter's journal is synced. So if parcels reach a slow disk before its promise is stored, West leads only once the fill has ended.
 - A backup that knows that it needs a checkpoint asks the nearest peer, even over a slow link.

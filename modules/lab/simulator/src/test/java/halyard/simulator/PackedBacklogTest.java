@@ -43,7 +43,7 @@ final class PackedBacklogTest extends Scenario {
     void aSlowDiskInSouthBreaksNoLink() {
         slowSyncs(south, 700 * MS);
         loseNorthAsSouthReturns();
-        runUntilLogged(west, "leads epoch");
+        runUntilLogged(west, "hears south again");
         long dropsBefore = timesLogged("drops the link to south");
 
         runUntilLogged(west, "acks resume", 30 * SECOND);
@@ -105,7 +105,9 @@ final class PackedBacklogTest extends Scenario {
 
     @Test
     void aHandoverWaitsUntilSouthIsFull() {
-        beginTheFill();
+        loseNorthAsSouthReturns();
+        runUntilLogged(west, "leads epoch");
+        assertThat(journal(south).end()).isLessThan(journal(west).knownFinal());
         assertThat(Operator.handOver(venue, venue.venue, west, Site.SOUTH)).contains("behind");
 
         runUntil("South's turn", 10 * SECOND, () -> south.isIn(Phase.PRIMARY));
