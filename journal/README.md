@@ -101,6 +101,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [fuzzing](fuzzing.md) | The fuzz targets and their findings. |
 | [load-profiles](load-profiles.md) | Making generated flow as uneven as real flow. |
 | [load-generator](load-generator.md) | Keeping the generator out of the latency. |
+| [plain-sequencer](plain-sequencer.md) | Weighing only the books that need it, turns that cost what their news does, and the journal's bytes. |
 | [stage-costs](stage-costs.md) | Each thread's cost, and where an ack's time goes. |
 | [costs](costs.md) | Comparing two builds on one core of a busy machine, and finding garbage on an order's path. |
 | [link-relay](link-relay.md) | Delay and partitions between local processes. |

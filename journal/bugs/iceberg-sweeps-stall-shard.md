@@ -35,7 +35,7 @@ An uncross of millions of orders is one entry too, and holds up its shard for ab
 
 ## Cost
 
-An order that needs over a million fills gets only those, and stops that it triggers are cancelled if they would trade. An order that has waited 0.4 s gets a retryable `OVERLOAD`. Each change to an order also updates its book's sums, and the sequencer reads them for each order; neither was measured.
+An order that needs over a million fills gets only those, and stops that it triggers are cancelled if they would trade. An order that has waited 0.4 s gets a retryable `OVERLOAD`. Each change to an order also updates its book's sums, and the sequencer reads them. That cost a fifth of the sequencer, [until plain books were spared](../plain-sequencer.md).
 
 ## Test
 
