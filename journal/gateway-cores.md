@@ -63,3 +63,5 @@ Ratios to 0.4.0 by [`halyard costs`](costs.md), from one run each on a busy mach
 | all 512 on one core | 0.25 | 0.37 |
 
 The last row flatters one core, since this method has no system calls, and those are most of a crowd's cost.
+
+With resting links, an idle thread of a gateway woke 100 to 140 times a second and took 0.6 to 0.8% of a core, and one of a feed node about 190 times and 1.2%. That is from `schedstat`, in one run at 20,000 actions a second on a busy machine.
