@@ -67,7 +67,7 @@ final class GatewayCoresTest {
         }
 
         int statusesAndExcerpts = Site.COUNT + 400 / 50;
-        assertThat(idle.frames).isLessThanOrEqualTo(2 * statusesAndExcerpts);
+        assertThat(idle.frames).isLessThanOrEqualTo(2L * statusesAndExcerpts);
         assertThat(idle.sockets).hasSize(Site.COUNT);
     }
 
