@@ -458,7 +458,10 @@ class SubmissionTest {
                     .filteredOn(call -> call % 2 == shard && kinds.get(call) != ActionKind.CANCEL)
                     .isSorted();
         }
-        assertThat(scene.answers).hasSize(20_000);
+        assertThat(scene.answers)
+                .hasSize(20_000)
+                .filteredOn(answer -> !answer.endsWith("acked"))
+                .hasSizeLessThan(4000);
         for (int i = 0; i < scene.answers.size(); i++) {
             String answer = scene.answers.get(i);
             int call = Integer.parseInt(answer.split(" ", -1)[1]);

@@ -110,6 +110,10 @@ public final class Pledges {
         return null;
     }
 
+    public boolean holdsFirmPledge() {
+        return (lines[0].held != 0 && lines[0].heldKeeper == 0) || (lines[1].held != 0 && lines[1].heldKeeper == 0);
+    }
+
     /** The process is about to end. From now on it pledges firmly, and takes no pledge. */
     public void leave() {
         leaving = true;

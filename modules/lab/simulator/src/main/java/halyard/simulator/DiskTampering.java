@@ -104,9 +104,11 @@ final class DiskTampering {
         }
     }
 
-    /** With a bad disk and a stale file it would recover from that tenant. Only stopping the tenant prevents it. */
+    /** With a bad disk and a stale file it would recover by its firm pledge to that tenant. Only stopping the tenant prevents it. */
     private boolean isKnownToFormerTenant(SimulatedReplica replica) {
-        return venue.seats.formerTenants.stream().anyMatch(former -> former.holdsPledgeOf(replica.site));
+        return venue.seats.formerTenants.stream()
+                .anyMatch(former -> former.holdsPledgeOf(replica.site)
+                        && former.replica().pledges().holdsFirmPledge());
     }
 
     private void tamper(SimulatedReplica replica, Consumer<FakeDisk> change) {

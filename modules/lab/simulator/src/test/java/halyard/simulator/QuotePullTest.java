@@ -50,10 +50,7 @@ final class QuotePullTest extends MarketScenario {
         run(1500);
 
         assertThat(cancelledOf(maker)).containsExactly("earlier", "earlier");
-        // This small journal sheds a few of them in each of West's round trips, and the last may be among those.
-        assertThat(maker.reports)
-                .filteredOn(report -> report.matches("later5.. BID RESTED 500"))
-                .hasSizeGreaterThan(50);
+        assertThat(maker.reports).contains("later599 BID RESTED 500");
         assertThat(answers).containsExactly("2");
     }
 

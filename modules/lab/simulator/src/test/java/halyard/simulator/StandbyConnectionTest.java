@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.orders.Site;
+import java.util.ArrayList;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,13 @@ final class StandbyConnectionTest extends PlainScenario {
         run(200);
 
         buy(live, "later");
+        var asSharers = new ArrayList<String>();
+        HistoryReader.read(venue, 0, event -> {
+            if (event.beginsAnswer() && event.action.isShared) {
+                asSharers.add(event.action.clientId.toString());
+            }
+        });
+        assertThat(asSharers).containsExactly("early");
     }
 
     private void keepBusy(String stem, int forMs, PlainClient... clients) {

@@ -71,7 +71,8 @@ final class LaggingStandby implements Scenario.Script {
         Scorecard card = trial.card;
         double[] stopsMs = resumptions.stream().mapToDouble(Resumption::tookMs).toArray();
         card.noteEach("Without acks after each kill, ms", stopsMs);
-        card.noteEach("The same as the load saw it, ms", kills.ackGapsMs(report));
+        double[] gaps = kills.ackGapsMs(report);
+        card.noteEach("The same as the load saw it, ms", gaps);
         card.noteEach(
                 "Entries behind at each kill",
                 falls.stream().mapToDouble(fall -> (double) fall.entries).toArray());
@@ -90,6 +91,8 @@ final class LaggingStandby implements Scenario.Script {
                         .toArray()));
         card.show("without acks, median, ms", Scorecard.median(stopsMs));
         card.requireAtMost("without acks, worst, ms", Scorecard.worst(stopsMs), limitMs());
+        card.atMost("ack gap, median, ms", Scorecard.median(gaps), 1_000);
+        card.atMost("ack gap, worst, ms", Scorecard.worst(gaps), 2_000);
         card.show("longest ack gap of the whole run, ms", report.longestAckGapMs());
         card.show("attempts in doubt, and resubmitted", (double) report.inDoubt());
     }
