@@ -243,7 +243,6 @@
     <field name="tenancies" id="191" type="BySite" description="The highest that it knows each seat to have had."/>
     <field name="counts" id="192" type="Bool" description="It has recovered, so it is one of the copies, even if it doesn't serve yet."/>
     <field name="pledgedTo" id="400" type="uint8" description="One more than the site that it is pledged to, or 0."/>
-    <field name="pledgeIsFirm" id="401" type="Bool"/>
     <field name="holdsPledgeOf" id="402" type="uint8" description="One more than the site whose pledge it holds, or 0."/>
     <field name="trailsWholeFrom" id="230" type="int64" description="MatchedState.trailsWholeFrom."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
@@ -390,6 +389,8 @@
     <field name="keeper" id="1" type="int64"/>
     <field name="pledge" id="2" type="int64"/>
     <field name="wanted" id="3" type="Ruling"/>
+    <field name="incarnation" id="4" type="int32" description="The last forced epoch that the replica knows of."/>
+    <field name="sumOfTenancies" id="5" type="int64" description="Of the three seats, as far as it knows."/>
   </sbe:message>
   <sbe:message name="KeeperRuling" id="402">
     <field name="keeper" id="1" type="int64" description="The sender's nonce."/>

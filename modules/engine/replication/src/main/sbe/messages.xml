@@ -137,7 +137,7 @@
   <sbe:message name="Pledge" id="12" description="Where the sender stands on pledges between the two. Sent ahead of the Status, on every change.">
     <field name="step" id="1" type="PledgeStep"/>
     <field name="pledge" id="2" type="int64" description="The ID that the step is about."/>
-    <field name="keeper" id="3" type="int64" description="In an offer: the keeper's nonce, or 0 for a firm pledge."/>
+    <field name="keeper" id="3" type="int64" description="In an offer: the keeper's nonce."/>
     <field name="nonceHeard" id="4" type="int64" description="In an offer: the receiver's."/>
     <field name="promised" id="5" type="int32" description="In an offer: as the sender stood when it was bound, like the next two."/>
     <field name="lastEpoch" id="6" type="int32"/>
@@ -147,6 +147,5 @@
     <field name="released" id="10" type="int64" description="Echoes an END."/>
     <field name="shuns" id="11" type="Bool" description="It is pledged to the third, and sends this as its heartbeat in place of a Status."/>
     <field name="lifeHeard" id="13" type="int64" description="As in a Status, for a receiver that shuns the sender."/>
-    <field name="leaving" id="12" type="Bool" description="Its process is about to end."/>
   </sbe:message>
 </sbe:messageSchema>

@@ -108,7 +108,7 @@ class DeploymentTest {
         awaitLog("stale", "holds north's soft pledge");
         assertThat(start("status", "status", "--venue=" + admin.venueFile()).waitFor())
                 .isZero();
-        assertThat(log("status")).contains("shard 0: north's soft pledge is held by south");
+        assertThat(log("status")).contains("shard 0: north's pledge is held by south");
         tenant.destroyForcibly().waitFor();
         startNode("north-engine-1", "emptied");
         awaitLog("emptied", "goes on by its pledge");

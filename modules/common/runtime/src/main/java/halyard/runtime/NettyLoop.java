@@ -50,7 +50,6 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private final AtomicBoolean woken = new AtomicBoolean();
     private final AtomicReference<Function<Loop, Duty>> factory = new AtomicReference<>();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
-    private Consumer<Throwable> lastWords = cause -> {};
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final List<NettyLoop> spawned = new CopyOnWriteArrayList<>();
 
@@ -335,11 +334,6 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         logsLongTurns = true;
     }
 
-    /** The handler hears the exception that stops the loop, while its links can still be flushed. Call it on the loop's thread. */
-    public void beforeFailing(Consumer<Throwable> handler) {
-        lastWords = handler;
-    }
-
     /** Drops this loop's log lines and metrics. Call it before {@link #start}. */
     public void mute() {
         muted = true;
@@ -387,9 +381,6 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         running = false;
         meter.close();
         try {
-            if (failure.get() != null) {
-                lastWords.accept(failure.get());
-            }
             closeSockets();
         } finally {
             // A worker may be stuck in a sick disk, so the failure is told before they are waited for.

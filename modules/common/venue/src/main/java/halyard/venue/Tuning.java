@@ -16,9 +16,6 @@ import halyard.orders.Site;
  *     is off because each hop adds up to that much. Turn it on where packets bound the rate, as they did on 59 machines; see
  *     journal/machines.md
  * @param recentHistoryMb the cap on the events that each replica keeps outside its archive
- * @param firmPledgeSeconds how long a soft pledge lasts before it turns firm, or 0 for never. A firm one heals the loss of a whole
- *     site's power too, and 600 cut the time halted in drawn outages by 13%. It is off because a shard then halts if the holder
- *     dies as the third site returns. Turn it on where sites lose power more often than their links; see journal/pledges.md
  * @param geography which site is far from the other two
  */
 public record Tuning(
@@ -29,12 +26,11 @@ public record Tuning(
         int warmUpSeconds,
         int beatMicros,
         int recentHistoryMb,
-        int firmPledgeSeconds,
         Geography geography) {
     public static final Tuning DEFAULT = new Tuning(120, 0, 1024, 32, 12);
 
     public Tuning(int takeoverTimeoutMs, int spinMicros, int idMemoryMb, int journalSegmentMb, int warmUpSeconds) {
-        this(takeoverTimeoutMs, spinMicros, idMemoryMb, journalSegmentMb, warmUpSeconds, 0, 8192, 0, Geography.DEFAULT);
+        this(takeoverTimeoutMs, spinMicros, idMemoryMb, journalSegmentMb, warmUpSeconds, 0, 8192, Geography.DEFAULT);
     }
 
     /** The least time between a busy loop's turns. West is 70 ms from any ack, so it can afford to save its cores. */
@@ -55,7 +51,6 @@ public record Tuning(
                 warmUpSeconds,
                 beatMicros,
                 recentHistoryMb,
-                firmPledgeSeconds,
                 geography);
     }
 
@@ -68,7 +63,6 @@ public record Tuning(
                 warmUpSeconds,
                 beatMicros,
                 recentHistoryMb,
-                firmPledgeSeconds,
                 other);
     }
 

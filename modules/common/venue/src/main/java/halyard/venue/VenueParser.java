@@ -392,7 +392,6 @@ final class VenueParser {
                         "warm_up_seconds",
                         "beat_micros",
                         "recent_history_mb",
-                        "firm_pledge_seconds",
                         "far_site");
         Tuning defaults = Tuning.DEFAULT;
         return new Tuning(
@@ -403,7 +402,6 @@ final class VenueParser {
                 table.integerOr(defaults.warmUpSeconds(), "warm_up_seconds", 0, 600),
                 table.integerOr(defaults.beatMicros(), "beat_micros", 0, 2000),
                 table.integerOr(defaults.recentHistoryMb(), "recent_history_mb", 16, 1 << 30),
-                table.integerOr(defaults.firmPledgeSeconds(), "firm_pledge_seconds", 0, 1_000_000),
                 table.keys().contains("far_site")
                         ? new Geography(table.text("far_site", Site::named))
                         : defaults.geography());

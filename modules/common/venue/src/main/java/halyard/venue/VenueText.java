@@ -43,9 +43,6 @@ final class VenueText {
                 .put("warm_up_seconds", venue.tuning().warmUpSeconds())
                 .put("beat_micros", venue.tuning().beatMicros())
                 .put("recent_history_mb", venue.tuning().recentHistoryMb());
-        if (venue.tuning().firmPledgeSeconds() > 0) {
-            out.put("firm_pledge_seconds", venue.tuning().firmPledgeSeconds());
-        }
         if (!venue.geography().equals(Geography.DEFAULT)) {
             out.put("far_site", venue.geography().far());
         }

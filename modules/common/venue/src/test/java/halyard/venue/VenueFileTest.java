@@ -125,7 +125,6 @@ class VenueFileTest {
             shards = 2          | ``                    | 'shards' is missing
             f00000000000002a    | 2a                    | 'id' is wrong: it must be 16 hexadecimal digits
             takeover_timeout_ms = 250 | recent_history_mb = 15 | 'recent_history_mb' must be a whole number from 16
-            takeover_timeout_ms = 250 | firm_pledge_seconds = -1 | 'firm_pledge_seconds' must be a whole number from 0
             takeover_timeout_ms | takeover_timeout      | [tuning]: 'takeover_timeout' is not a known key
             250                 | "250"                 | 'takeover_timeout_ms' must be a whole number
             site = "south"      | site = "east"         | [[engine]] number 2: 'site' is wrong: the site must be

@@ -10,7 +10,6 @@ import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Trunks;
 import halyard.venue.Venue;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -64,14 +63,6 @@ public final class Crew {
             }
             return deadlineNs;
         });
-    }
-
-    /** A failed write leaves no witness, so the replicas pledge before their links close. After any other failure they say nothing. */
-    public void sayLastWords(List<ShardReplica> replicas, Throwable failure) {
-        if (failure instanceof UncheckedIOException) {
-            replicas.forEach(ShardReplica::leaveAtOnce);
-            trunks.flush();
-        }
     }
 
     /** Keeps each shard's lines apart in the log. */

@@ -14,17 +14,14 @@ import halyard.venue.EngineNode;
 import halyard.venue.Venue;
 import halyard.venue.VenueWatch;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -53,17 +50,15 @@ public final class EngineProcess {
             var commons = Commons.open(logFolder, settings, node.shards().size(), budget.backlogBytes());
             Opener opener = (shard, loop) ->
                     new ShardReplica(venue, node.site(), shard, loop, shardFolders.apply(shard), commons, settings);
-            List<Running> running = new CopyOnWriteArrayList<>();
-            venue.crewsOf(node).parallelStream()
-                    .flatMap(shards -> start(venue, node, shards, opener, running))
-                    .forEachOrdered(running::add);
+            List<Running> running = venue.crewsOf(node).parallelStream()
+.flatMap(shards -> start(venue, node, shards, opener))
+.toList();
             watch.listen(changed -> running.forEach(each -> {
                 each.replica.files().follow(changed);
                 each.loop.execute(() -> each.replica.follow(changed));
             }));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 handOver(running);
-                leave(running, HANDOVER_WAIT_NS);
                 flushHistories(running);
             }));
             PageReserve.keepFilled();
@@ -121,17 +116,12 @@ public final class EngineProcess {
     }
 
     private static Stream<Running> start(
-            Venue venue, EngineNode node, List<Integer> shards, Opener opener, List<Running> all) {
+            Venue venue, EngineNode node, List<Integer> shards, Opener opener) {
         var started = new CompletableFuture<List<ShardReplica>>();
         var loop = new NettyLoop("sequencer-" + shards.get(0), venue.tuning().spinNs(node.site()), failure -> {
             if (started.isDone()) {
                 System.err.println("one of the shards " + shards + " has failed, so the node stops");
                 failure.printStackTrace();
-                if (failure instanceof UncheckedIOException) {
-                    var others = new ArrayList<>(all);
-                    others.removeIf(each -> started.join().contains(each.replica));
-                    leave(others, FLUSH_WAIT_NS);
-                }
                 Runtime.getRuntime().halt(1);
             }
         });
@@ -145,7 +135,6 @@ public final class EngineProcess {
                     .map(shard -> opener.open(shard, crew.loopOf(shard)))
                     .toList();
             Duty duty = crew.start(replicas);
-            loop.beforeFailing(failure -> crew.sayLastWords(replicas, failure));
             started.complete(replicas);
             return duty;
         });
@@ -163,28 +152,13 @@ public final class EngineProcess {
         }
     }
 
-    /** While another site is away, a replica needs its pledge to be held if it is to recover after a reboot. */
-    private static void leave(List<Running> running, long waitNs) {
-        running.forEach(each -> each.loop.execute(each.replica::leave));
-        awaitEach(
-                running,
-                waitNs,
-                replica -> CompletableFuture.completedFuture(replica.pledges().isSettled()));
-    }
-
     /** A start would make the last events again, but 'halyard journal' can't always tell that they were final. */
     private static void flushHistories(List<Running> running) {
-        awaitEach(running, FLUSH_WAIT_NS, ShardReplica::flushHistory);
-    }
-
-    /** Asks each replica again and again, on its own thread, until it is done or the time is up. */
-    private static void awaitEach(
-            List<Running> running, long waitNs, Function<ShardReplica, CompletableFuture<Boolean>> isDone) {
-        long giveUpNs = System.nanoTime() + waitNs;
+        long giveUpNs = System.nanoTime() + FLUSH_WAIT_NS;
         var awaited = new ArrayList<>(running);
         while (!awaited.isEmpty() && System.nanoTime() < giveUpNs) {
             awaited.removeIf(each -> CompletableFuture.completedFuture(each.replica)
-                    .thenComposeAsync(isDone, each.loop::execute)
+                    .thenComposeAsync(ShardReplica::flushHistory, each.loop::execute)
                     .completeOnTimeout(false, giveUpNs - System.nanoTime(), TimeUnit.NANOSECONDS)
                     .join());
             LockSupport.parkNanos(HANDOVER_POLL_NS);

@@ -245,7 +245,6 @@ public final class Replies {
                 .directoryVersion(state.directoryVersion)
                 .timeMicros(wallMicros)
                 .pledgedTo(oneMoreThan(replication.pledges().pledgedTo()))
-                .pledgeIsFirm(replication.pledges().isFirm() ? Bool.YES : Bool.NO)
                 .holdsPledgeOf(oneMoreThan(replication.pledges().holdsPledgeOf()))
                 .unorderedIds(state.unorderedIds)
                 .diskLookups(state.diskLookups)

@@ -342,18 +342,6 @@ public final class ShardReplica implements Duty {
         return replication.pledges();
     }
 
-    /** See {@link Pledges#leave}. */
-    public void leave() {
-        loop.onOtherNews();
-        replication.pledges().leave();
-    }
-
-    /** See {@link Pledges#leaveAtOnce}. */
-    void leaveAtOnce() {
-        loop.onOtherNews();
-        replication.pledges().leaveAtOnce();
-    }
-
     VenueFiles files() {
         return files;
     }

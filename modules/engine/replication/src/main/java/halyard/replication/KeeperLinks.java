@@ -16,7 +16,7 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
- * The links from the keepers in this replica's site. A <i>keeper</i> is a gateway's process that rules once on each soft
+ * The links from the keepers in this replica's site. A <i>keeper</i> is a gateway's process that rules once on each
  * pledge, for whoever asks first: broken, which frees the giver, or sealed, which lets a later life recover by it.
  */
 final class KeeperLinks {
@@ -51,6 +51,8 @@ final class KeeperLinks {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final MessageHeaderDecoder kind = new MessageHeaderDecoder();
     private long nextQuestionNs;
+    private int incarnation;
+    private long sumOfTenancies;
 
     private Keeper asked = Keeper.NONE;
     private long pledge;
@@ -108,6 +110,16 @@ final class KeeperLinks {
         }
     }
 
+    /** Tells the keepers at once of an override or a new tenant, so that they seal nothing for a life that knows of neither. */
+    void describe(int itsIncarnation, List<Integer> tenancies) {
+        long sum = (long) tenancies.get(0) + tenancies.get(1) + tenancies.get(2);
+        if (itsIncarnation != incarnation || sum != sumOfTenancies) {
+            incarnation = itsIncarnation;
+            sumOfTenancies = sum;
+            nextQuestionNs = 0;
+        }
+    }
+
     Ruling rulingOn(long aboutPledge) {
         return aboutPledge == pledge ? ruling : Ruling.NONE;
     }
@@ -151,7 +163,9 @@ final class KeeperLinks {
             question.wrapAndApplyHeader(link.claim(QUESTION_LENGTH), 0, header)
                     .keeper(asked.nonce)
                     .pledge(pledge)
-                    .wanted(wanted);
+                    .wanted(wanted)
+.incarnation(incarnation)
+.sumOfTenancies(sumOfTenancies);
             link.commit(QUESTION_LENGTH);
         }
 

@@ -58,10 +58,6 @@ final class PledgeLine {
         return silenceNs(nowNs) >= timeouts.deadLinkNs();
     }
 
-    boolean isLeaving() {
-        return said.leavingRaw() != 0;
-    }
-
     boolean isShunning() {
         return said.shunsRaw() != 0;
     }

@@ -8,7 +8,6 @@ import halyard.replication.sbe.PledgeStep;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.Ruling;
-import halyard.venue.Tuning;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +18,15 @@ import org.jspecify.annotations.Nullable;
  * replica's next life, whatever disk that starts on. A holder keeps a pledge only in its process.
  *
  * <p>A bound replica <i>shuns</i> the third: no status passes either way, and so no vote, sync or confirmation. The holder
- * frees it on request. If the holder is lost, a {@linkplain KeeperLinks keeper} can break a soft pledge, unless a later life
- * has had it sealed. A firm one has no keeper, so it outlasts the loss of the whole site.
+ * frees it on request. If the holder is lost, a {@linkplain KeeperLinks keeper} can break the pledge, unless a later life
+ * has had it sealed. No pledge heals without that seal: a holder that was replaced or left out may not know it, and nor does
+ * a giver that was rolled back.
  */
 public final class Pledges {
     /** Of the pledge that this replica has given. */
     enum State {
         FREE,
-        /** Offered, and a keeper can break it. */
-        SOFT,
-        /** Offered, with no keeper: its process is about to end, or the venue file asks for that. */
-        FIRM,
+        OFFERED,
         /** An earlier process's. Only the holder can confirm this life, since the third may not know of a later one. */
         WITNESSED,
         /** It has asked the holder and any keeper to free it. */
@@ -48,7 +45,6 @@ public final class Pledges {
     private final KeeperLinks keepers;
     private final Consumer<Peer> hangUp;
     private final PledgeLine[] lines;
-    private final long firmAfterNs;
 
     private State state = State.FREE;
     /** These describe the pledge unless it is free. */
@@ -59,17 +55,13 @@ public final class Pledges {
     private int promisedThen;
     private Anchor tipThen = Anchor.ORIGIN;
     private int incarnationThen;
-    private long boundNs;
-    private boolean leaving;
     private long lastTurnNs;
 
     /** {@code hangUp} ends the link to a peer, and forgets all that it said. */
-    Pledges(Standing self, Peer[] peers, KeeperLinks keepers, Tuning tuning, Loop loop, Consumer<Peer> hangUp) {
+    Pledges(Standing self, Peer[] peers, KeeperLinks keepers, Timeouts timeouts, Loop loop, Consumer<Peer> hangUp) {
         this.self = self;
         this.keepers = keepers;
-        timeouts = new Timeouts(tuning.takeoverTimeoutNs());
-        firmAfterNs =
-                tuning.firmPledgeSeconds() == 0 ? Timeouts.FOREVER_NS : tuning.firmPledgeSeconds() * 1_000_000_000L;
+        this.timeouts = timeouts;
         this.loop = loop;
         this.hangUp = hangUp;
         witness = self.journal.witness();
@@ -90,14 +82,14 @@ public final class Pledges {
         return state == State.FREE ? null : holder.peer.site;
     }
 
-    /** Whether only its holder can free it. */
-    public boolean isFirm() {
+    /** Whether only its holder can free it, as for a moment after it has healed. */
+    public boolean lacksKeeper() {
         return state != State.FREE && keeper.isNone();
     }
 
     /** Whether its holder has said that it holds this replica's present pledge, which it has not asked to end. */
     public boolean isHeld() {
-        return (state == State.SOFT || state == State.FIRM) && holder.said.held() == id;
+        return state == State.OFFERED && holder.said.held() == id;
     }
 
     /** The peer that this replica could vouch for, if there is one. */
@@ -108,38 +100,6 @@ public final class Pledges {
             }
         }
         return null;
-    }
-
-    public boolean holdsFirmPledge() {
-        return (lines[0].held != 0 && lines[0].heldKeeper == 0) || (lines[1].held != 0 && lines[1].heldKeeper == 0);
-    }
-
-    /** The process is about to end. From now on it pledges firmly, and takes no pledge. */
-    public void leave() {
-        leaving = true;
-        lastTurnNs = loop.nanoTime();
-        considerGiving(lastTurnNs);
-    }
-
-    /** For a process that has failed and takes no more turns. Its holder may yet hear a firm pledge. */
-    public void leaveAtOnce() {
-        leave();
-        Link link = holder.peer.link;
-        if (state == State.FIRM && link != null && link.isOpen()) {
-            tell(holder.peer, link, lastTurnNs);
-            link.flush();
-        }
-    }
-
-    /** Whether a process that is leaving has heard that its pledge is held, and has freed whoever was pledged to it. */
-    public boolean isSettled() {
-        for (PledgeLine line : lines) {
-            boolean isOpen = isBoundTo(line) && !(isHeld() && isFirm());
-            if (line.isPresent(lastTurnNs) && (isOpen || line.said.step() != PledgeStep.NONE)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     boolean shuns(Peer peer) {
@@ -160,7 +120,7 @@ public final class Pledges {
     @Nullable
     Peer voucher() {
         for (PledgeLine line : lines) {
-            boolean stands = line.said.heldKeeper() == 0 || keepers.rulingOn(line.owed) == Ruling.SEALED;
+            boolean stands = keepers.rulingOn(line.owed) == Ruling.SEALED;
             if (isRedeemable(line) && stands && self.life.isKnownTo(line.peer)) {
                 return line.peer;
             }
@@ -210,7 +170,7 @@ public final class Pledges {
         hold(lines[1]);
         switch (state) {
             case FREE -> {}
-            case SOFT, FIRM -> reviewOffer(nowNs);
+            case OFFERED -> reviewOffer(nowNs);
             case WITNESSED -> reviewWitnessed(nowNs);
             case ENDING -> reviewEnding();
             case WAIVED -> reviewWaived();
@@ -220,6 +180,7 @@ public final class Pledges {
         } else {
             considerGiving(nowNs);
         }
+        keepers.describe(self.journal.state().incarnation(), self.tenancies.latest());
         keepers.work(nowNs);
         checkInvariants();
     }
@@ -227,13 +188,12 @@ public final class Pledges {
     /** Sends what has changed, ahead of the status. Returns whether a status may follow. */
     boolean tell(Peer peer, Link link, long nowNs) {
         PledgeLine line = lineTo(peer);
-        if (state == State.FREE && !leaving && !self.recovering && line.isIdle()) {
+        if (state == State.FREE && !self.recovering && line.isIdle()) {
             return true;
         }
         PledgeEncoder message = line.begin()
                 .shuns(StatusSender.flag(shuns(peer)))
                 .lifeHeard(line.isShunning() ? witness.peerLife(peer.site.ordinal()) : Witness.NO_LIFE)
-                .leaving(StatusSender.flag(leaving))
                 .released(line.said.step() == PledgeStep.END && line.held == 0 ? line.said.pledge() : 0);
         if (peer.heard) { // Only then is it known not to be a new tenant.
             message.held(line.held).heldKeeper(line.held == 0 ? 0 : line.heldKeeper);
@@ -278,7 +238,7 @@ public final class Pledges {
             line.heldKeeper = line.said.keeper();
             line.heldTenancy = peer.said.tenancy();
             line.heldIncarnation = self.journal.state().incarnation();
-            loop.log("holds " + peer.site + "'s " + kindOf(line.heldKeeper) + " pledge");
+            loop.log("holds " + peer.site + "'s soft pledge");
         }
     }
 
@@ -289,40 +249,33 @@ public final class Pledges {
         var offered = new Anchor(line.said.journalEnd(), 0, line.said.lastEpoch());
         Anchor tip = self.journal.tip();
         boolean hasEntries = !offered.beats(tip.epoch(), tip.offset());
-        return isCurrent && hasPromises && hasEntries && self.isSound() && !leaving;
+        return isCurrent && hasPromises && hasEntries && self.isSound();
     }
 
     private void considerGiving(long nowNs) {
-        boolean needsOne = state == State.FREE || (leaving && state != State.FIRM);
-        if (!needsOne || self.recovering || self.waived != Standing.NO_SITE) {
+        if (state != State.FREE || self.waived != Standing.NO_SITE) {
             return;
         }
         for (PledgeLine line : lines) {
             PledgeLine third = otherThan(line);
-            boolean isAway = leaving ? !third.isPresent(nowNs) : third.isLost(nowNs);
-            if (!isAway || (state != State.FREE && line != holder) || !wouldHold(line, nowNs)) {
-                continue;
+            KeeperLinks.Keeper chosen =
+                    third.isLost(nowNs) && wouldHold(line, nowNs) ? keepers.choose(nowNs) : KeeperLinks.Keeper.NONE;
+            if (!chosen.isNone()) {
+                bind(State.OFFERED, line, chosen);
+                loop.log("gives " + line.peer.site + " a soft pledge, since " + third.peer.site + " is away");
+                return;
             }
-            KeeperLinks.Keeper chosen = leaving ? KeeperLinks.Keeper.NONE : keepers.choose(nowNs);
-            if (leaving || !chosen.isNone()) {
-                bind(leaving ? State.FIRM : State.SOFT, line, chosen);
-                loop.log("gives " + line.peer.site + " a " + kindOf(chosen.nonce()) + " pledge, since "
-                        + third.peer.site + " is away");
-            }
-            return;
         }
     }
 
     private boolean wouldHold(PledgeLine line, long nowNs) {
         return line.peer.isSound()
                 && line.peer.heardWithin(nowNs, timeouts.takeoverNs())
-                && line.peer.said.hearsThirdRaw() == 0
-                && !line.isLeaving();
+                && line.peer.said.hearsThirdRaw() == 0;
     }
 
     private void bind(State bound, PledgeLine to, KeeperLinks.Keeper itsKeeper) {
         state = bound;
-        boundNs = lastTurnNs;
         holder = to;
         id = (loop.random().nextLong() & ~HOLDER_BITS) | markOf(to);
         keeper = itsKeeper;
@@ -334,14 +287,11 @@ public final class Pledges {
 
     private void reviewOffer(long nowNs) {
         // With its holder lost it can heal nothing, and its keeper might be lost next.
-        boolean isUseless = holder.isLeaving() || holder.isLost(nowNs) || self.waived != Standing.NO_SITE;
+        boolean isUseless = holder.isLost(nowNs) || self.waived != Standing.NO_SITE;
         boolean isThirdBack = otherThan(holder).isPresent(nowNs) || holder.peer.said.hearsThirdRaw() != 0;
-        if (isUseless || isThirdBack || (state == State.SOFT && !keepers.isAlive(keeper, nowNs))) {
+        if (isUseless || isThirdBack || !keepers.isAlive(keeper, nowNs)) {
             state = State.ENDING;
             reviewEnding();
-        } else if (state == State.SOFT && isHeld() && nowNs - boundNs >= firmAfterNs) {
-            bind(State.FIRM, holder, KeeperLinks.Keeper.NONE);
-            loop.log("makes its pledge firm, since " + otherThan(holder).peer.site + " has been away for long");
         }
     }
 
@@ -403,7 +353,7 @@ public final class Pledges {
 
     private void askForSeal() {
         for (PledgeLine line : lines) {
-            if (isRedeemable(line) && line.said.heldKeeper() != 0) {
+            if (isRedeemable(line)) {
                 keepers.ask(KeeperLinks.Keeper.knownBy(line.said.heldKeeper()), line.owed, Ruling.SEALED);
             }
         }
@@ -426,7 +376,7 @@ public final class Pledges {
     }
 
     private void describeGiven(PledgeLine line, PledgeEncoder message) {
-        if (isBoundTo(line) && (state == State.SOFT || state == State.FIRM)) {
+        if (isBoundTo(line) && state == State.OFFERED) {
             message.step(PledgeStep.OFFER)
                     .pledge(id)
                     .keeper(keeper.nonce())
@@ -476,7 +426,4 @@ public final class Pledges {
         return line.peer.site.ordinal() + 1L;
     }
 
-    private static String kindOf(long keeperNonce) {
-        return keeperNonce == 0 ? "firm" : "soft";
-    }
 }

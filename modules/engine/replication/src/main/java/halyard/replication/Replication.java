@@ -83,7 +83,7 @@ public final class Replication {
         intake = new Intake(self);
         steadiness = new Steadiness(self, peers, intake, timeouts);
         keepers = new KeeperLinks(venue.id(), shard, loop, timeouts);
-        pledges = new Pledges(self, peers, keepers, venue.tuning(), loop, this::hangUp);
+        pledges = new Pledges(self, peers, keepers, timeouts, loop, this::hangUp);
         ballot = new Ballot(self, pledges, timeouts, loop);
         campaign = new Campaign(self, peers, intake, pledges, timeouts, loop, venue.homeOf(shard));
         backing = new Backing(self, peers, intake, pledges, timeouts, loop);

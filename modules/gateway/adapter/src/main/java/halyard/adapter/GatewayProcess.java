@@ -98,7 +98,7 @@ public final class GatewayProcess {
         if (!host.feed().isOfFeedNode()) {
             listener.spawn(
                     "pledge-keeper",
-                    loop -> new PledgeKeeper(host.venue().forDialling(), host.site(), host.name(), address, loop));
+                    loop -> new PledgeKeeper(host.venue(), host.site(), host.name(), address, loop));
         }
         // Only session 0 goes to a feed's thread, and until then it stays with the listener.
         return host.serve(

@@ -15,6 +15,8 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.Ruling;
 import halyard.venue.Venue;
+import halyard.venue.VenueWatch;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -22,8 +24,11 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rules on the soft pledges of its own site's replicas. The first to ask about one decides whether it is broken or sealed,
+ * Rules on the pledges of its own site's replicas. The first to ask about one decides whether it is broken or sealed,
  * and all who ask later hear the same. It knows nothing else of them, and stores nothing: a pledge names this process.
+ *
+ * <p>It seals nothing for a replica that knows less than it does of overrides and new tenants. That one has been rolled back, and
+ * its holder may be an engine that the shard has gone on without.
  */
 final class PledgeKeeper implements Duty {
     private static final int MAX_FRAME_LENGTH = 4096;
@@ -31,6 +36,7 @@ final class PledgeKeeper implements Duty {
     /** Past this it begins again under a new nonce, as if it had restarted. */
     private static final int MAX_RULINGS = 1 << 16;
 
+    private final VenueWatch file;
     private final Venue venue;
     private final Site site;
     private final String post;
@@ -45,8 +51,9 @@ final class PledgeKeeper implements Duty {
     private final KeeperRulingEncoder answer = new KeeperRulingEncoder();
     private long nonce;
 
-    PledgeKeeper(Venue venue, Site site, String name, Address ownAddress, Loop loop) {
-        this.venue = venue;
+    PledgeKeeper(VenueWatch file, Site site, String name, Address ownAddress, Loop loop) {
+        this.file = file;
+        venue = file.forDialling();
         this.site = site;
         this.ownAddress = ownAddress;
         this.loop = loop;
@@ -83,6 +90,8 @@ final class PledgeKeeper implements Duty {
         private final Dials dials;
         private @Nullable Link open;
         private long heardNs;
+        private int latestIncarnation;
+        private long latestTenancies;
 
         Line(int shard) {
             this.shard = shard;
@@ -123,12 +132,23 @@ final class PledgeKeeper implements Duty {
                 return;
             }
             heardNs = loop.nanoTime();
-            Ruling ruling = rule(question.keeper(), question.pledge(), question.wanted());
+            Ruling wanted = isOutdated() && question.wanted() == Ruling.SEALED ? Ruling.NONE : question.wanted();
+            Ruling ruling = rule(question.keeper(), question.pledge(), wanted);
             link.commit(answer.wrapAndApplyHeader(link.claim(MAX_FRAME_LENGTH), 0, header)
                     .keeper(nonce)
                     .pledge(question.pledge())
                     .ruling(ruling)
                     .limit());
+        }
+
+        /** Notes what the question knows, too. */
+        private boolean isOutdated() {
+            long inFile = Arrays.stream(Site.values())
+                    .mapToLong(seat -> file.current().tenancyOf(shard, seat))
+                    .sum();
+            latestIncarnation = Math.max(latestIncarnation, question.incarnation());
+            latestTenancies = Math.max(latestTenancies, Math.max(inFile, question.sumOfTenancies()));
+            return question.incarnation() < latestIncarnation || question.sumOfTenancies() < latestTenancies;
         }
 
         @Override

@@ -212,7 +212,7 @@ final class FakeLink extends Inlet implements Link {
 
     /** The process is dead. Its kernel may still send what it had taken. */
     void abandon(boolean silently) {
-        if (silently || (!network.keepsLastFrames && network.dice.nextBoolean())) {
+        if (silently || network.dice.nextBoolean()) {
             out.loseTail();
         }
         if (!silently) {

@@ -63,7 +63,6 @@ public final class FakeLoop implements Loop {
     private Latency workerLatency = new Latency(50_000, 500_000);
     private @Nullable Duty duty;
     private @Nullable Consumer<Throwable> failureHandler;
-    private Consumer<Throwable> lastWords = failure -> {};
     private Activity activity = Activity.IDLE;
     private UnaryOperator<Address> redirect = UnaryOperator.identity();
     private double slowness = 1;
@@ -214,11 +213,6 @@ public final class FakeLoop implements Loop {
     /** With a handler, an exception only kills this loop, and then goes to the handler. */
     public void onFailure(Consumer<Throwable> handler) {
         failureHandler = handler;
-    }
-
-    /** The handler hears the exception that stops the process, while its links can still be flushed. */
-    public void beforeFailing(Consumer<Throwable> handler) {
-        lastWords = handler;
     }
 
     @Override
@@ -390,10 +384,6 @@ public final class FakeLoop implements Loop {
     /** Returns whether the run may go on. */
     private boolean dieOf(Throwable failure) {
         boolean crashed = failure instanceof Crash;
-        if (!crashed && alive) {
-            activity = Activity.IDLE; // A task's failure is heard by its loop.
-            lastWords.accept(failure);
-        }
         stop(crashed);
         if (!crashed && failureHandler != null) {
             failureHandler.accept(failure);

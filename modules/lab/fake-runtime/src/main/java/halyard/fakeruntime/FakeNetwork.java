@@ -27,7 +27,6 @@ public final class FakeNetwork {
 
     final Timeline timeline;
     final SplittableRandom dice;
-    boolean keepsLastFrames;
     final ScratchPool scratch = new ScratchPool();
     /** The accepting ends of the links that are up. */
     final List<FakeLink> accepted = new ArrayList<>();
@@ -100,11 +99,6 @@ public final class FakeNetwork {
         Arrays.fill(blocked, false);
         bytesASecond.clear();
         release();
-    }
-
-    /** From now on, what a process has flushed arrives though it dies. Otherwise the dice decide. */
-    public void keepLastFrames() {
-        keepsLastFrames = true;
     }
 
     public boolean isBlocked(int fromZone, int toZone) {

@@ -35,8 +35,7 @@ final class DiskTampering {
 
     /** A disk holds a whole crew, so each of its shards must allow it. */
     boolean isAllowedAt(SimulatedReplica replica) {
-        return !isKnownToFormerTenant(replica)
-                && replica.crew().stream()
+        return replica.crew().stream()
                         .flatMap(mate -> venue.replicasOf(mate.shard).stream())
                         .noneMatch(peer -> peer.site != replica.site && (peer.hasBadDisk() || hiddenFlipsOf(peer) > 0));
     }
@@ -102,13 +101,6 @@ final class DiskTampering {
                 hiddenFlips.merge(mate, 1, Integer::sum);
             }
         }
-    }
-
-    /** With a bad disk and a stale file it would recover by its firm pledge to that tenant. Only stopping the tenant prevents it. */
-    private boolean isKnownToFormerTenant(SimulatedReplica replica) {
-        return venue.seats.formerTenants.stream()
-                .anyMatch(former -> former.holdsPledgeOf(replica.site)
-                        && former.replica().pledges().holdsFirmPledge());
     }
 
     private void tamper(SimulatedReplica replica, Consumer<FakeDisk> change) {

@@ -16,7 +16,7 @@ final class HealingOutage {
         EMPTY_DISK,
         OLD_DISK,
         OTHER_MACHINE,
-        WHOLE_SITE,
+        CLEAN_STOP,
         FAILED_WRITE
     }
 
@@ -75,15 +75,15 @@ final class HealingOutage {
 
         boolean mayLoseDisk = faults.haveSpared(holder) && machines.stream().allMatch(faults.disks::isAllowedAt);
         Restart restart = Restart.values()[random.nextInt(Restart.values().length)];
-        switch (mayLoseDisk || restart.compareTo(Restart.WHOLE_SITE) >= 0 ? restart : Restart.REBOOT) {
+        switch (mayLoseDisk || restart.compareTo(Restart.CLEAN_STOP) >= 0 ? restart : Restart.REBOOT) {
             case REBOOT -> machines.forEach(SimulatedReplica::losePower);
             case EMPTY_DISK -> machines.forEach(faults.disks::wipe);
             case OLD_DISK -> machines.forEach(faults.disks::restoreOldDisk);
             case OTHER_MACHINE -> machines.forEach(faults.disks::move);
-            case WHOLE_SITE -> {
+            case CLEAN_STOP -> {
                 machines.forEach(machine -> machine.engine.stop(() -> {}));
                 awaitEndOf(machines);
-                venue.losePower(site);
+                machines.forEach(SimulatedReplica::losePower);
             }
             case FAILED_WRITE -> {
                 machines.forEach(machine -> machine.failDisk(random.nextBoolean()));
@@ -96,7 +96,6 @@ final class HealingOutage {
         }
         venue.world.runFor(random.nextLong(1L << random.nextInt(20, 32)));
         machines.forEach(SimulatedReplica::startIfDown);
-        venue.gatewaysIn(site).forEach(SimulatedGateway::startIfDown);
         venue.await(
                 site + "'s recovery without " + away + ", after " + restart,
                 CATCH_UP_LIMIT_NS,

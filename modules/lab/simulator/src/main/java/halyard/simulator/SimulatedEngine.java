@@ -86,18 +86,9 @@ final class SimulatedEngine {
         stopping.wake();
         awaitStep(stopping, () -> leading.stream().allMatch(each -> each.phase() == Phase.BACKUP), () -> {
             if (stopping.isAlive()) {
-                running.forEach(ShardReplica::leave);
-                stopping.wake();
-            }
-            awaitStep(
-                    stopping,
-                    () -> running.stream().allMatch(each -> each.pledges().isSettled()),
-                    () -> {
-                        if (stopping.isAlive()) {
-                            replicas.get(0).kill();
-                        }
-                        then.run();
-                    });
+ replicas.get(0).kill();
+}
+ then.run();
         });
     }
 
@@ -147,7 +138,6 @@ final class SimulatedEngine {
         List<ShardReplica> opened =
                 replicas.stream().map(SimulatedReplica::replica).toList();
         Duty duty = crew.start(opened);
-        loop().beforeFailing(failure -> crew.sayLastWords(opened, failure));
         return nowNs -> {
             long deadlineNs = duty.work(nowNs);
             looks.forEach(Runnable::run);

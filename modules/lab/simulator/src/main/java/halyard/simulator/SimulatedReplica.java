@@ -80,8 +80,7 @@ final class SimulatedReplica {
 
     boolean hasSoftPledgeHeldBy(SimulatedReplica holder) {
         return isPledgedTo(holder.site)
-                && replica().pledges().isHeld()
-                && !replica().pledges().isFirm();
+                && replica().pledges().isHeld();
     }
 
     /** Whether its disk was tampered with and it has not caught up since. */

@@ -189,7 +189,7 @@ final class Simulation {
         return faults;
     }
 
-    /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone, but for a firm pledge. */
+    /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone, unless one has only just healed. */
     private void goOnWithTwoSoundSites() {
         Site lost = venue.anySite();
         if (venue.replicas.stream().allMatch(replica -> replica.site == lost || mayServeWithout(lost, replica))) {
@@ -201,7 +201,7 @@ final class Simulation {
 
     private static boolean mayServeWithout(Site lost, SimulatedReplica replica) {
         return (replica.isServing() || replica.isIn(Phase.SEEKING))
-                && !(replica.isPledgedTo(lost) && replica.replica().pledges().isFirm());
+                && !(replica.isPledgedTo(lost) && replica.replica().pledges().lacksKeeper());
     }
 
     private void perhapsEndureALastingFault() {

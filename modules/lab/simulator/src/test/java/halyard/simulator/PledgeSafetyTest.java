@@ -152,17 +152,14 @@ final class PledgeSafetyTest extends PledgeScenario {
     @Test
     void aPledgeBindsTheNextProcess() {
         isolate(west);
-        world.runFor(SECOND);
+        awaitPledges(north, south);
+        venue.gateway(Site.SOUTH).loop().pause();
         stopCleanly(south);
 
         leaveOnly(south, west);
         south.startIfDown();
 
         assertHalted(south);
-        south.losePower();
-        leaveOnly(north, south);
-        rebootEmpty(south);
-        trade(north, 1);
     }
 
     @Test
@@ -243,6 +240,55 @@ final class PledgeSafetyTest extends PledgeScenario {
         assertHalted(south);
         assertThat(timesLogged("leads epoch")).isOne();
         assertThat(west.isPledgedTo(Site.NORTH)).isTrue();
+    }
+
+    @Test
+    void aReplacedHolderHealsNoGiverThatHasForgottenTheReplacement() {
+        rebootWestWithoutItsHolder();
+        venue.seats.replace(Site.NORTH);
+        SimulatedReplica tenant = venue.replica(Site.NORTH, 0);
+        south.engine.giveFile(venue.venue);
+        network.heal();
+        runUntil("the new tenant", 5 * SECOND, () -> tenant.isServing() && west.isServing());
+        trade(south, 3);
+
+        tenant.losePower();
+        assertWestGetsNothingFromTheOldNorth();
+    }
+
+    @Test
+    void norDoesOneThatAnOperatorLeftOut() {
+        rebootWestWithoutItsHolder();
+        leaveOnly(south, west);
+        world.runFor(SECOND);
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+        trade(south, 3);
+        west.losePower();
+        FakeDisk latest = west.disk.copy();
+
+        assertWestGetsNothingFromTheOldNorth();
+        north.tamper(FakeDisk::wipe);
+        west.tamper(disk -> disk.restore(latest));
+    }
+
+    /** North is frozen with West's pledge, on which the keeper has not ruled. */
+    private void rebootWestWithoutItsHolder() {
+        isolate(south);
+        awaitPledges(north, west);
+        north.loop().pause();
+        reboot(west);
+        world.runFor(2 * SECOND);
+    }
+
+    private void assertWestGetsNothingFromTheOldNorth() {
+        west.tamper(FakeDisk::wipe);
+        leaveOnly(north, west);
+        north.loop().resume();
+        west.startIfDown();
+
+        assertStaysRecovering(west);
+        assertThat(north.holdsPledgeOf(Site.WEST)).isTrue();
     }
 
     /** West is cut off until now. It gets the offer, but nothing that the giver would have sent next. */

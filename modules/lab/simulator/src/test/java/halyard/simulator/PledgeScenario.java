@@ -35,7 +35,7 @@ abstract class PledgeScenario extends Scenario {
         restartWith(replica, FakeDisk::wipe);
     }
 
-    /** The site's replica then gives only firm pledges, and its clients move. */
+    /** The site's replica then gives no pledge, and its clients move. */
     final void endKeeperOf(SimulatedReplica replica) {
         venue.gateway(replica.site).loop().kill();
         world.runFor(10 * MS);

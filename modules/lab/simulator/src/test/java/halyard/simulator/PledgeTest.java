@@ -8,8 +8,6 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
-import halyard.venue.Geography;
-import halyard.venue.Tuning;
 import org.junit.jupiter.api.Test;
 
 /** What heals while a site is away, and what a pledge must not hold up. {@link PledgeSafetyTest} has what must wait. */
@@ -101,13 +99,12 @@ final class PledgeTest extends PledgeScenario {
     }
 
     @Test
-    void aCleanStopOutlastsTheLossOfTheWholeSitesPower() {
+    void aCleanStopHandsOverAndItsEmptiedDiskHeals() {
         isolate(west);
+        awaitPledges(north, south);
         long sequence = trade(north, 5).sequence();
-        world.runFor(400 * MS);
 
         stopCleanly(north);
-        venue.losePower(Site.NORTH);
         world.runFor(5 * SECOND);
         rebootEmpty(north);
 
@@ -116,31 +113,22 @@ final class PledgeTest extends PledgeScenario {
     }
 
     @Test
-    void aPowerCutInTheWholeSiteHealsOnlyIfTheVenueFileMakesPledgesFirm() {
-        venue.venue = venue.venue.withTuning(new Tuning(120, 0, 1024, 32, 0, 0, 8192, 5, Geography.DEFAULT));
-        south.kill();
-        south.engine.giveFile(venue.venue);
-        healAndSettle();
-        isolate(west);
-        runUntilLogged(north, "holds south's firm pledge", 7 * SECOND);
+    void northDiesAsSouthReturnsWhileWestIsStopped() {
+        isolate(south);
+        awaitPledges(north, west);
+        stopCleanly(west);
 
-        venue.losePower(Site.SOUTH);
-        rebootEmpty(south);
-        trade(north, 1);
-
-        awaitPledge(north, south);
         venue.losePower(Site.NORTH);
-        north.startIfDown();
-        venue.gateway(Site.NORTH).startIfDown();
-        assertStaysRecovering(north);
+        network.heal();
+        west.startIfDown();
+
+        trade(west, 1);
     }
 
     @Test
-    void aFailedWritePledgesFirmly() {
-        endKeeperOf(south);
+    void aFailedWriteHeals() {
         isolate(west);
-        world.runFor(SECOND);
-        network.keepLastFrames();
+        awaitPledges(north, south);
         south.failDisk(true);
         send(north, 1);
         runUntil("South's stop", SECOND, () -> !south.isUp());
@@ -148,7 +136,6 @@ final class PledgeTest extends PledgeScenario {
         rebootEmpty(south);
 
         trade(north, 1);
-        assertThat(timesLogged("holds south's firm pledge")).isOne();
     }
 
     @Test
@@ -182,9 +169,9 @@ final class PledgeTest extends PledgeScenario {
     void aLeftMachineHealsThoughItsWitnessIsPledgedToTheSiteThatIsAway() {
         DiskTampering disks = newDisks();
         isolate(west);
-        world.runFor(SECOND);
-        stopCleanly(south);
+        awaitPledges(north, south);
         disks.move(south);
+        restartKeeperOf(south);
         healAndSettle();
         isolate(north);
         awaitPledges(south, west);
@@ -276,52 +263,12 @@ final class PledgeTest extends PledgeScenario {
     }
 
     @Test
-    void aHolderThatStopsCleanlyFreesItsPeerFirst() {
-        isolate(south);
-        awaitPledges(north, west);
-        venue.gateway(Site.WEST).loop().pause();
-
-        stopCleanly(north);
-        network.heal();
-
-        trade(south, 1);
-        assertThat(timesLogged("is free of its pledge: north has let go")).isOne();
-    }
-
-    @Test
-    void aFirmPledgeEndsOnceItsGiverIsBack() {
-        isolate(west);
-        world.runFor(SECOND);
-        stopCleanly(south);
-        south.startIfDown();
-        awaitPledge(south, north);
-
-        venue.losePower(Site.NORTH);
-        network.heal();
-
-        trade(south, 1);
-    }
-
-    @Test
-    void aFirmPledgeWhoseHolderIsLostHaltsUntilAnyEngineIsInItsSeat() {
-        long sequence = haltUnderSouthsFirmPledge();
+    void aPledgeWhoseHolderAndKeeperAreLostHaltsUntilAnyEngineIsInTheHoldersSeat() {
+        long sequence = haltUnderSouthsPledge();
 
         rebootEmpty(north);
 
         assertThat(trade(south, 1).sequence()).isGreaterThan(sequence);
-    }
-
-    @Test
-    void orUntilAnOperatorResumesWithoutIt() {
-        long sequence = haltUnderSouthsFirmPledge();
-
-        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
-        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
-
-        SimulatedClient.Answer answer = trade(south, 1);
-        assertThat(answer.sequence()).isGreaterThan(sequence);
-        assertThat(Era.of(answer.epoch())).isOne();
-        north.tamper(FakeDisk::wipe);
     }
 
     @Test
@@ -372,12 +319,13 @@ final class PledgeTest extends PledgeScenario {
         trade(north, 1);
     }
 
-    private long haltUnderSouthsFirmPledge() {
+    private long haltUnderSouthsPledge() {
         isolate(west);
         long sequence = trade(north, 5).sequence();
-        world.runFor(SECOND);
-        stopCleanly(south);
+        awaitPledges(north, south);
+        south.kill();
         north.losePower();
+        restartKeeperOf(south);
         south.startIfDown();
         network.heal();
 

@@ -12,7 +12,7 @@ import halyard.venue.Venue;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** All that South says on a new link before it has heard anything on it, while it offers a firm pledge. */
+/** All that South says on a new link before it has heard anything on it, while it offers a pledge. */
 record StragglingOffer(Venue venue) implements LinkHandler {
     static final long LIFE = 77;
 

@@ -87,7 +87,6 @@ final class Archiving implements Scenario.Script {
                 usual.warmUpSeconds(),
                 usual.beatMicros(),
                 capMb,
-                usual.firmPledgeSeconds(),
                 usual.geography());
         VenueFile.write(
                 venue.withTuning(capped).withEngines(engines),

@@ -89,10 +89,9 @@ public record ClusterStatus(
                 boolean isHeld = holder.holdsPledgeOf() == giver.site();
                 if (isGiven || isHeld) {
                     pledges.add(Text.format(
-                            "shard %d: %s's %spledge is %sheld by %s",
+                            "shard %d: %s's pledge is %sheld by %s",
                             shard.id(),
                             giver.site(),
-                            isGiven ? giver.pledgeKind() + " " : "",
                             isHeld ? "" : "not ",
                             holder.site()));
                 }

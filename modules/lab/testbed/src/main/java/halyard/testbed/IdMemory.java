@@ -23,7 +23,6 @@ final class IdMemory {
                 usual.warmUpSeconds(),
                 usual.beatMicros(),
                 usual.recentHistoryMb(),
-                usual.firmPledgeSeconds(),
                 usual.geography());
         VenueFile.write(venue.withTuning(capped), cluster.folder().paths().venueFile());
         return capMb;

@@ -11,7 +11,7 @@ import java.util.Locale;
 /** The ways for an engine to lose its witness while another site is away. Its pledge must heal each. */
 enum PledgedRestart {
     REBOOT,
-    /** SIGTERM to every node of the site, and then a power cut. */
+    /** SIGTERM, and then a reboot. */
     CLEAN_STOP,
     EMPTY_DISK,
     OLD_DISK,
@@ -35,11 +35,9 @@ enum PledgedRestart {
         }
         awaitPledges(cluster, giver, holder);
         if (this == CLEAN_STOP) {
-            cluster.stop(giver.toString());
-            cluster.kill(giver.toString());
-        } else {
-            cluster.reboot(engine);
+            cluster.stop(engine);
         }
+        cluster.reboot(engine);
         if (this == EMPTY_DISK) {
             Folders.delete(data);
         } else if (this == OLD_DISK || this == BACKUP) {
@@ -54,7 +52,6 @@ enum PledgedRestart {
                 () -> cluster.shards().stream().allMatch(shard -> {
                     ReplicaState given = shard.replica(giver);
                     return given.pledgedTo() == holder
-                            && !given.pledgeIsFirm()
                             && shard.replica(holder).holdsPledgeOf() == giver
                             && shard.replica(holder).serves();
                 }))) {

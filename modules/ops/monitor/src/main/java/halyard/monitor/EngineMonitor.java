@@ -76,8 +76,7 @@ final class EngineMonitor {
                                 labels(replica)
                                         .add(
                                                 "holder",
-                                                String.valueOf(replica.state().pledgedTo()))
-                                        .add("kind", replica.state().pledgeKind()),
+                                                String.valueOf(replica.state().pledgedTo())),
                                 1)));
         metrics.gauge(
                 "halyard_replica_holds_pledge",

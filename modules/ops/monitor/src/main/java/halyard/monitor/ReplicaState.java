@@ -22,7 +22,6 @@ public record ReplicaState(
         long missedCloses,
         boolean lacksIndex,
         @Nullable Site pledgedTo,
-        boolean pledgeIsFirm,
         @Nullable Site holdsPledgeOf,
         String note) {
     /** A replica's phase, or that it gave none. */
@@ -58,17 +57,12 @@ public record ReplicaState(
                 status.missedCloses(),
                 status.lacksIndexRaw() != 0,
                 siteOrNull(status.pledgedTo()),
-                status.pledgeIsFirmRaw() == 1,
                 siteOrNull(status.holdsPledgeOf()),
                 status.note());
     }
 
     public static ReplicaState unreachable(Site site, String why) {
-        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, null, false, null, why);
-    }
-
-    public String pledgeKind() {
-        return pledgeIsFirm ? "firm" : "soft";
+        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, null, null, why);
     }
 
     private static @Nullable Site siteOrNull(int oneMore) {

@@ -85,7 +85,7 @@ class EngineMonitorTest {
         shard.startScriptedBackup(Site.SOUTH);
         assertThat(get("/metrics"))
                 .contains(
-                        "halyard_replica_pledge{holder=\"north\",kind=\"soft\",shard=\"0\",site=\"south\"} 1.0",
+                        "halyard_replica_pledge{holder=\"north\",shard=\"0\",site=\"south\"} 1.0",
                         "halyard_replica_holds_pledge{shard=\"0\",site=\"south\"} 1.0");
 
         shard.scriptedIsPledged = false;

@@ -91,7 +91,6 @@ final class FakeShard {
                 .diskLookups(12)
                 .lacksIndex(scriptedLacksIndex ? Bool.YES : Bool.NO)
                 .pledgedTo((short) (scriptedIsPledged ? Site.NORTH.ordinal() + 1 : 0))
-                .pledgeIsFirm(Bool.NO)
                 .holdsPledgeOf((short) (scriptedIsPledged ? Site.NORTH.ordinal() + 1 : 0))
                 .note(scriptedNote)
                 .limit());

@@ -22,6 +22,6 @@ class ShardStateTest {
     }
 
     private static ReplicaState replica(Site site, Standing phase, int epoch) {
-        return new ReplicaState(site, phase, epoch, 1, 0, 0, 0, 0, 0, 0, 0, false, null, false, null, "");
+        return new ReplicaState(site, phase, epoch, 1, 0, 0, 0, 0, 0, 0, 0, false, null, null, "");
     }
 }
