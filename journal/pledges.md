@@ -12,7 +12,7 @@ Call the restarted replica R, the survivor Z and the absent one A. Z can't know 
 | Journal that A is out, by a command. | It needs an operator and three journaled states. |
 | **R gives Z its word, beforehand, that it will form no pair with A.** | Chosen. Z then has every final entry, and can vouch for R alone. |
 
-That word alone would halt the shard when Z dies as A returns. So a *soft* pledge has a *keeper*, a gateway in R's site, which can free R without Z. A *firm* one has none, and is given only by a process that is about to end.
+That word alone would halt the shard when Z dies as A returns. So a pledge has a *keeper*, a gateway in R's site, which can free R without Z. We also built *firm* pledges, which had none, and [removed them](#firm-pledges-lost-acks).
 
 ## The rules
 
@@ -25,6 +25,7 @@ That word alone would halt the shard when Z dies as A returns. So a *soft* pledg
 | Z takes a pledge only with the journal and the promise that R had when it was bound, and only from a link on which R has heard it. It holds it in its process alone. | `aHolderHasTheJournal`, `aHolderHasThePromises`, `noStragglingOffer` | check-journal, check-promise, take-once |
 | The witness keeps the pledge. | `aPledgeOutlastsItsProcess` | in-witness |
 | A keeper rules once: *broken* frees R, and *sealed* lets a later life heal. A soft pledge heals only once it is sealed. | `aSoftPledgeNeedsItsSeal`, `aKeeperRulesOnce`, `onlyItsOwnKeeperRules`, `aKeeperBreaksAPledge` | need-keeper, keeper-fence, same-keeper, break |
+| A keeper seals nothing for a replica that knows of fewer overrides or tenancies than it does. | `noSealAfterAForgottenReplacement`, `noSealAfterAForgottenOverride` | credentials |
 | A healed life is bound until Z lets go. One that recovers from both peers has the pledge ended first. | `aHealedLifeIsBound`, `noLifeCountsWhileItsPledgeIsHeld` | born-pledged |
 | An election by all three counts only votes that still stand after the last has come. | `threeVotesAreRecounted` | fresh-vote |
 | A former tenant is neither heard nor sent to, and no pledge heals a new one. | `formerTenantIsNotHeard`, `formerTenantsLinkEndsAtOnce`, `noPledgeHealsANewTenant` | fence, fence-sends |
@@ -43,7 +44,7 @@ Pledges have a message of their own, which is sent only when it changes. So whil
 | A recovering Z releases nothing. | It does. The process that held the pledge is gone, and a replica that shuns could otherwise join no election by all three. |
 | A pledge's holder lets a new tenant count. | It doesn't. The former tenant may be running, and the model then loses an ack in 9 steps. |
 | A restarted keeper frees nobody. | It frees the giver's own process, which knows that no later life has had the pledge sealed. Operators restart gateways freely, above all in an outage. |
-| A soft pledge lasts until A is back. | It is also broken once Z has been silent for 1 s, so that the keeper's later loss halts nothing. A Z that stops cleanly frees R first. |
+| A soft pledge lasts until A is back. | It is also broken once Z has been silent for 1 s, so that the keeper's later loss halts nothing. |
 
 ## The models
 
@@ -53,13 +54,15 @@ The design's model had been changed after a search with two epochs failed, and t
 
 | search that holds | states |
 | --- | ---: |
-| `faults=2 entries=2` | 49,771,216 |
-| `faults=2 pledges=2 soft=0 entries=2` | 83,118,074 |
-| `faults=1 entries=2 epochs=3` | 13,433,663 |
-| `faults=1 late=1 entries=2` | 32,310,858 |
-| `faults=3 moves=1 epochs=0` | 58,697,162 |
-
-Searches with two faults and two epochs, or with two faults, two entries and another machine, ran out of 15 GB.
+| `firm=1 faults=2 entries=2` | 49,771,216 |
+| `firm=1 soft=0 faults=2 entries=2 epochs=2` | 51,216,008 |
+| `firm=1 soft=0 faults=2 pledges=2 entries=2` | 83,118,074 |
+| `firm=1 faults=1 entries=2 epochs=3` | 13,433,663 |
+| `firm=1 faults=1 late=1 entries=2` | 32,310,858 |
+| `firm=1 faults=2 moves=1` | 18,195,105 |
+| `firm=1 faults=3 moves=1 epochs=0` | 58,697,162 |
+TENANT_ROW
+Larger searches ran out of memory.
 
 Eleven of its twelve broken variants fail, in 8 to 12 steps. `without=recount` needs three faults, and that search ran out of 15 GB. `aVoteThatItsReplicaHasForgottenElectsNobody` plays it on the real code.
 At first every variant passed: a function called `bind` had lost to `std::bind`, so no pledge was ever given. Without the broken variants the model would have proved nothing.
@@ -71,30 +74,39 @@ Stories are in `PledgeTest` and `PledgeSafetyTest` unless named.
 | with | what must hold | test |
 | --- | --- | --- |
 | a takeover | Z takes over on R's vote. With Z lost, R and A go on, even if R's process or its keeper restarts. | `aPrimaryRebootsAndWestTakesOver`, `northDiesAsSouthReturns`, `theSameThough…` |
-| a handover | Pledges outlast it, and it never goes to A. A stop hands over and then pledges. | `aHandoverBetweenTheTwo…`, `aCleanStopOutlasts…` |
-| R's restart | The next process is bound. A firm pledge then gives way to a soft one. | `aPledgeBindsTheNextProcess`, `aFirmPledgeEndsOnceItsGiverIsBack` |
+| a handover | Pledges outlast it, and it never goes to A. | `aHandoverBetweenTheTwo…`, `aCleanStopHandsOver…` |
+| R's restart | The next process is bound. Its keeper can free it. | `aPledgeBindsTheNextProcess`, `northDiesAsSouthReturnsWhileWestIsStopped` |
 | Z's restart | It takes the pledge again. If R is down, it vouches for nothing. | `aHolderWhoseProcessRestarts…`, `aHolderThatRestartsWhileTheGiverIsDown…` |
-| a failed write | R's last frame is a firm pledge. | `aFailedWritePledgesFirmly` |
+| a failed write | It heals like a reboot. | `aFailedWriteHeals` |
 | an old or empty disk | It heals, even twice in a row, but not by a broken pledge. | `anOldDisk…`, `theTwoRebootInTurn…`, `aSecondReboot…`, `aBrokenPledgeHealsNothing` |
 | a machine that R left | A confirms nothing, and can only refute it. | `aMachineThatTheGiverLeft…`, `aLeftMachineHeals…` |
 | a checkpoint copy | R counts before it has the older events. | `anEmptyDiskCountsOnceItHasACheckpoint` |
-| `resume` | It ends a halt under either kind. One that reaches only R, or is withdrawn, frees nothing. | `orUntilAnOperatorResumes…`, `anOverrideFrees…`, `anOverrideThatReachesOnlyTheGiver…` |
+| `resume` | It ends a halt. One that reaches only R frees nothing, and a holder that it left out heals nobody. | `norDoesOneThatAnOperatorLeftOut`, `anOverrideFrees…`, `anOverrideThatReachesOnlyTheGiver…` |
 | `recover` | West goes on though it is pledged to a site that is gone. | `recoverGoesOnFromAGiver…` |
-| a replaced site | A new tenant needs both peers. A peer heals before that has started. | `aNewTenantNeedsBothPeers`, `aPeerRebootsWhileAReplacedSite…` |
+| a replaced site | A new tenant needs both peers. A peer heals before that has started. A replaced holder heals nobody. | `aReplacedHolderHeals…`, `aNewTenantNeedsBothPeers`, `aPeerRebootsWhileAReplacedSite…` |
 | a backup | R heals on a restore of Z's. | `halyard scenario restart-without-site` |
 | TLS | The keeper links with its gateway's credentials, and an empty machine heals. | `DeploymentTest` |
 
 Six seeds in 23 keep one site after another away for seconds, among stops, reboots, bad disks and lost gateways, some aimed at the steps of a pledge. They then require that restarts beside a lost site heal.
-Two runs of 400 and 800 such seeds had 3,578 recoveries by a pledge.
+Two runs of 400 and 800 such seeds had 3,578 recoveries by a pledge. That was with firm pledges.
 No seed lost an entry. Seed 4,486 found a halt: R went back to a machine whose witness was pledged to the site that was now away, and so shunned the holder of its present pledge. A shunned site now says which life it knows.
 
-## Should a pledge turn firm by itself?
+## Firm pledges lost acks
 
-A firm pledge also heals the loss of R's whole site, keeper and all. But if Z is lost and A returns, the shard waits for Z.
+A firm pledge had no keeper, so it also healed the loss of R's whole site. It was given at a clean stop or a failed write. Commit 83897eec has it.
+
+The design's model had one known limit, and we only wrote it down: a holder that is replaced runs on with the pledge, and R is later rolled back, venue file and all. A test on real processes lost an ack that way within minutes of starting, by either kind of pledge. Before pledges, R had needed the third site, which knew better. The simulator had been told to avoid that case.
+
+Z and a rolled-back R can't tell this from a rightful healing, so a third party must remember. The keeper now does: it hears each override and tenancy from its replica and from its own venue file.
+A firm pledge has nobody to ask. Healing only a disk that names the pledge would leave a snapshot from that very stop, which is when snapshots are taken. So firm pledges are gone. They had also halted a shard whose holder died while R was stopped.
+
+### Turning firm after ten minutes
+
+This was weighed before that. If Z is lost and A returns, a firm pledge makes the shard wait for Z.
 
 Commit 6848764c has `DrawnOutages`, which plays 300 double outages in the simulator with no operator, a second standing for a minute. A site is cut off or loses power for a median of 20 minutes, and a machine reboots in 3. Both are log-normal with σ = 1, up to 4 hours. The six pairs are equally likely. These shares are guesses.
 
-| mean minutes halted | no pledges | never firm by itself | firm after 10 minutes |
+| mean minutes halted | no pledges | soft only | firm after 10 minutes |
 | --- | ---: | ---: | ---: |
 | A cut off, then a site cut off | 18.1 | 18.1 | 25.9 |
 | A cut off, then a site's power | 45.0 | 45.0 | 31.6 |
@@ -106,22 +118,24 @@ Commit 6848764c has `DrawnOutages`, which plays 300 double outages in the simula
 | draws that were worse than with no pledges | | 0 | 40 |
 
 Turning firm wins by 13%, and would win wherever over about 30% of sites' outages are power cuts. We had expected it to lose.
-It is still off by default, as `firm_pledge_seconds`. In these draws every site comes back. If North dies for good as South returns after ten minutes, a firm pledge needs an operator, and that very failure must need none.
+But in these draws every site comes back. If North dies for good as South returns after ten minutes, a firm pledge needs an operator, and that very failure must need none.
 
 ## Measured
 
-`halyard scenario restart-without-site --rate 5000 --shards 2 --runs 5`, on a 32-core machine with a load average of about 30. North was dead throughout.
+`halyard scenario restart-without-site --rate 50000 --shards 2 --runs 5 --seconds 1`, on 10 cores of a machine with a load average of about 80. North was dead throughout. The clean stop then still gave a firm pledge.
 
-| | reboot | clean stop of the site | empty disk | old disk | backup |
+| | reboot | clean stop | empty disk | old disk | backup |
 | --- | ---: | ---: | ---: | ---: | ---: |
-| from caught up to trading, ms | 49 | 33 | 56 | 84 | 40 |
-| without acks, with the start of the JVM, s | 6.6 | 6.8 | 4.5 | 5.6 | 5.6 |
+| from caught up to trading, ms | 93 | 65 | 103 | 47 | 58 |
+| without acks, with the start of the JVM, s | 7.5 | 5.9 | 7.3 | 6.1 | 5.4 |
+
+At 5,000 a second the first row was 33 to 84 ms. Three runs at 400,000 were cut off after 220 s, with their output lost, so there is no figure for the peak.
+With the calls to `Pledges` taken out as the baseline, one run of `halyard costs` on a busy machine gave 0.98 for the sequencer, 1.09 for the standby and 1.03 for a lone action.
 
 ## What remains
 
-- A pledge comes 1 s after A falls silent. A crash before that halts, as does one within a round trip of the last healing.
-- A crash that takes the keeper too halts. So does one of Z's process while R is down.
-- A failed write's firm pledge is one last frame, which may be lost. The soft one then remains.
-- R stops cleanly, Z is lost, and R and A return: the shard halts, where it used to go on if R had kept its witness. So it does if Z and R's keeper are lost within a second of each other, and that gateway stays down. Any engine in Z's seat ends the halt.
-- **A holder that was left out or replaced, and still runs, keeps a firm pledge that nobody could end.** If R later loses its disk, and reaches only that holder, it heals from it and acks are lost. After a replacement that also takes a stale venue file. The manual has that engine stopped before `resume`.
+- A pledge comes 1 s after A falls silent. A restart before that halts, as does one within a round trip of the last healing.
+- A restart that takes the keeper too halts. So does one of Z's process while R is down, or of R while Z still lacks its older events.
+- If Z is lost and A returns, the shard halts where it used to go on in two cases: R's process and its keeper have both restarted, or the keeper went down within a second of Z and stays down. Any engine in Z's seat ends that.
+- **A keeper can be outdated too.** It must run on, and hear neither from its own site's replica nor from its venue file, from the replacement or override until R's rollback. With the former holder still running, and R reaching only those two, acks are lost. To end that, an override would have to wait for every gateway of the site, even a dead one.
 - A healed replica has forgotten A's life, so it can't confirm A's witness. If A's process has restarted too, A needs Z.

@@ -6,6 +6,7 @@
 //
 // Any message may be lost, and with late=1 one may be held until its link carries another. There are no clocks: anyone may
 // stand, pledge or end a pledge at any time, and a keeper may rule either way or restart.
+// A keeper hears at once of a tenant that its replica has heard of. firm=1 adds pledges without a keeper, which fail with tenants=1.
 // Faults: a process restarts on its witness; a machine reboots on its own disk, an old one or an empty one; with moves=1 a
 // replica moves to a new machine and back; with tenants=1 a seat gets a new tenant while the former runs on, and every
 // venue file but the new tenant's is stale. Only one disk is bad at a time.
@@ -23,13 +24,13 @@ using namespace std;
 typedef uint8_t u8;
 
 map<string, int> bounds = {{"faults", 1}, {"pledges", 1}, {"late", 0},  {"entries", 1}, {"epochs", 1},
-                           {"soft", 1},   {"firm", 1},    {"moves", 0}, {"tenants", 0}};
+                           {"soft", 1},   {"firm", 0},    {"moves", 0}, {"tenants", 0}};
 int FAULTS, PLEDGES, LATE, ENTRIES, EPOCHS, SOFT, FIRM, MOVES, TENANTS;
 
 enum Rule { NONE, SHUN, CHECK_JOURNAL, CHECK_PROMISE, SEAL, IN_WITNESS, INHERIT, OWED, RECOUNT, HOLDER_CONFIRMS,
-            GIVER_RUNS, SAME_TENANT, FORMER_STOPPED };
+            GIVER_RUNS, SAME_TENANT, KEEPER_KNOWS };
 const vector<string> RULES = {"", "shun", "check-journal", "check-promise", "seal", "in-witness", "inherit", "owed",
-                              "recount", "holder-confirms", "giver-runs", "same-tenant", "former-stopped"};
+                              "recount", "holder-confirms", "giver-runs", "same-tenant", "keeper-knows"};
 Rule removed = NONE;
 bool rule(Rule r) { return removed != r; }
 
@@ -54,7 +55,7 @@ struct State {
     Node node[4];
     Message late;
     u8 parent[8], epochOf[8], entries; // journals form a tree, so one is named by its last entry; 0 is empty
-    u8 ruling[8], lives, acked, faults, pledges, other, otherSeat, failed;
+    u8 ruling[8], keeperKnows[3], lives, acked, faults, pledges, other, otherSeat, failed;
 };
 
 bool tracing;
@@ -244,9 +245,6 @@ void strike(const State &s, const Next &next) {
         if (s.node[i].sound) fault("'s process restarts", [&](State &t) { endProcess(t, i); });
         fault(" reboots", [&](State &t) { reboot(t, i); });
         if (s.node[(i + 1) % 3].badDisk || s.node[(i + 2) % 3].badDisk) continue;
-        // The known limit: a former tenant still holds a pledge, and its giver forgets the new tenant with its disk.
-        bool mayHold = s.node[OTHER].holds[i] || (s.late.kind == OFFER && s.late.from == i && s.late.to == OTHER);
-        if (s.other == FORMER_TENANT && mayHold && rule(FORMER_STOPPED)) continue;
         for (int tip = 0; tip <= s.entries; tip++)
             if (s.epochOf[tip] <= s.node[i].promised)
                 fault(tracing ? " reboots on a disk that ends at entry " + to_string(tip) : "", [&](State &t) { spoil(t, i, tip); });
@@ -298,7 +296,8 @@ void successors(const State &s, const Next &next) {
             int peer = seat(s, to), owed = n.owed[peer];
             if (peer == self) continue;
             bool isBound = n.pledge && n.holder == peer;
-            if (owed && (s.ruling[owed] == OPEN || s.ruling[owed] == SEALED))
+            bool isOutdated = s.keeperKnows[self] && !n.knowsOfTenant && rule(KEEPER_KNOWS);
+            if (owed && !isOutdated && (s.ruling[owed] == OPEN || s.ruling[owed] == SEALED))
                 step(i, " has a pledge sealed", [&](State &t, Node &r) { t.ruling[owed] = SEALED, r.sealed = owed; });
             for (int firm = !SOFT; firm <= FIRM; firm++)
                 if (to != OTHER && n.sound && s.pledges < PLEDGES && (!n.pledge || (firm && isBound)))
@@ -329,6 +328,7 @@ void check(State &s) {
 
 // Forgets what can no longer matter. States are told apart by this hash of the rest.
 uint64_t hashOf(State &s) {
+    for (int i = 0; i < 3; i++) s.keeperKnows[i] |= s.node[i].knowsOfTenant;
     for (Node &n : s.node) {
         if (n.role == CANDIDATE && s.entries > ENTRIES) standDown(n);
         for (int peer = 0; peer < 3; peer++) n.heard[peer] *= n.voters >> peer & 1;
