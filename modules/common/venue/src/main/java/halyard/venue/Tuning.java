@@ -44,14 +44,7 @@ public record Tuning(
 
     public Tuning withJournalSegmentMb(int mb) {
         return new Tuning(
-                takeoverTimeoutMs,
-                spinMicros,
-                idMemoryMb,
-                mb,
-                warmUpSeconds,
-                beatMicros,
-                recentHistoryMb,
-                geography);
+                takeoverTimeoutMs, spinMicros, idMemoryMb, mb, warmUpSeconds, beatMicros, recentHistoryMb, geography);
     }
 
     public Tuning withGeography(Geography other) {

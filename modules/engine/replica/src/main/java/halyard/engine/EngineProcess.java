@@ -51,8 +51,8 @@ public final class EngineProcess {
             Opener opener = (shard, loop) ->
                     new ShardReplica(venue, node.site(), shard, loop, shardFolders.apply(shard), commons, settings);
             List<Running> running = venue.crewsOf(node).parallelStream()
-.flatMap(shards -> start(venue, node, shards, opener))
-.toList();
+                    .flatMap(shards -> start(venue, node, shards, opener))
+                    .toList();
             watch.listen(changed -> running.forEach(each -> {
                 each.replica.files().follow(changed);
                 each.loop.execute(() -> each.replica.follow(changed));
@@ -115,8 +115,7 @@ public final class EngineProcess {
                 .toList();
     }
 
-    private static Stream<Running> start(
-            Venue venue, EngineNode node, List<Integer> shards, Opener opener) {
+    private static Stream<Running> start(Venue venue, EngineNode node, List<Integer> shards, Opener opener) {
         var started = new CompletableFuture<List<ShardReplica>>();
         var loop = new NettyLoop("sequencer-" + shards.get(0), venue.tuning().spinNs(node.site()), failure -> {
             if (started.isDone()) {

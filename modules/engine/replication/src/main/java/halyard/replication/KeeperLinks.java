@@ -164,8 +164,8 @@ final class KeeperLinks {
                     .keeper(asked.nonce)
                     .pledge(pledge)
                     .wanted(wanted)
-.incarnation(incarnation)
-.sumOfTenancies(sumOfTenancies);
+                    .incarnation(incarnation)
+                    .sumOfTenancies(sumOfTenancies);
             link.commit(QUESTION_LENGTH);
         }
 

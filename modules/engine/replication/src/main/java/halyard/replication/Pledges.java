@@ -425,5 +425,4 @@ public final class Pledges {
     private static long markOf(PledgeLine line) {
         return line.peer.site.ordinal() + 1L;
     }
-
 }

@@ -97,8 +97,7 @@ public final class GatewayProcess {
     private static Duty serve(Host host, ChannelLoop listener, Address address, Consumer<BinaryServer> listen) {
         if (!host.feed().isOfFeedNode()) {
             listener.spawn(
-                    "pledge-keeper",
-                    loop -> new PledgeKeeper(host.venue(), host.site(), host.name(), address, loop));
+                    "pledge-keeper", loop -> new PledgeKeeper(host.venue(), host.site(), host.name(), address, loop));
         }
         // Only session 0 goes to a feed's thread, and until then it stays with the listener.
         return host.serve(

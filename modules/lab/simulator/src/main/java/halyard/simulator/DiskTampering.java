@@ -36,8 +36,8 @@ final class DiskTampering {
     /** A disk holds a whole crew, so each of its shards must allow it. */
     boolean isAllowedAt(SimulatedReplica replica) {
         return replica.crew().stream()
-                        .flatMap(mate -> venue.replicasOf(mate.shard).stream())
-                        .noneMatch(peer -> peer.site != replica.site && (peer.hasBadDisk() || hiddenFlipsOf(peer) > 0));
+                .flatMap(mate -> venue.replicasOf(mate.shard).stream())
+                .noneMatch(peer -> peer.site != replica.site && (peer.hasBadDisk() || hiddenFlipsOf(peer) > 0));
     }
 
     /** Keeps a copy for {@link #restoreOldDisk}: the first time, and then now and again. */

@@ -86,9 +86,9 @@ final class SimulatedEngine {
         stopping.wake();
         awaitStep(stopping, () -> leading.stream().allMatch(each -> each.phase() == Phase.BACKUP), () -> {
             if (stopping.isAlive()) {
- replicas.get(0).kill();
-}
- then.run();
+                replicas.get(0).kill();
+            }
+            then.run();
         });
     }
 

@@ -79,8 +79,7 @@ final class SimulatedReplica {
     }
 
     boolean hasSoftPledgeHeldBy(SimulatedReplica holder) {
-        return isPledgedTo(holder.site)
-                && replica().pledges().isHeld();
+        return isPledgedTo(holder.site) && replica().pledges().isHeld();
     }
 
     /** Whether its disk was tampered with and it has not caught up since. */

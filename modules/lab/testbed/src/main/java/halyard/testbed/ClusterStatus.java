@@ -90,10 +90,7 @@ public record ClusterStatus(
                 if (isGiven || isHeld) {
                     pledges.add(Text.format(
                             "shard %d: %s's pledge is %sheld by %s",
-                            shard.id(),
-                            giver.site(),
-                            isHeld ? "" : "not ",
-                            holder.site()));
+                            shard.id(), giver.site(), isHeld ? "" : "not ", holder.site()));
                 }
             }
         }
