@@ -93,6 +93,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [audit](audit.md) | Checking FIX and cancel-on-disconnect from outside, and what that found. |
 | [reference-data](reference-data.md) | Why symbols, ticks and accounts are journaled, and who seeds them. |
 | [trading-status](trading-status.md) | Halts on the feed without sequence numbers, and ending a day exactly once. |
+| [firm-history](firm-history.md) | Starting at a time, one firm's stream, and the tables that answer its customers. |
 | [clearing](clearing.md) | All firms' trades in one resumable stream, and telling it of a cut. |
 | [recovery](recovery.md) | Going on from West alone: the gate for orders, and telling firms the cut. |
 | [backups](backups.md) | Incremental backups: where two join, and how often the index is saved. |

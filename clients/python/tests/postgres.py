@@ -1,4 +1,4 @@
-"""Debian's PostgreSQL server, on a socket in a folder of its own, and the example that loads it."""
+"""Debian's PostgreSQL server, on a socket in a folder of its own, and the loader."""
 
 import contextlib
 import os
@@ -14,7 +14,6 @@ import psycopg
 
 from .cluster import ROOT
 
-EXAMPLE = ROOT / "clients" / "python" / "examples" / "clearing_to_postgres.py"
 Database = psycopg.Connection[tuple[Any, ...]]
 
 
@@ -41,12 +40,18 @@ def postgres(encoding: str = "UTF8", tcp_port: int | None = None) -> Iterator[Da
             run("pg_ctl", "stop", "-m", "immediate")
 
 
+def another(database: Database, name: str) -> Database:
+    """An empty database on the same server."""
+    database.execute(f"create database {name}".encode())
+    return psycopg.connect(database.info.dsn, dbname=name, autocommit=True)
+
+
 class Loader:
     def __init__(self, database: Database, key: str, *arguments: str) -> None:
         self._database = database
         self._process = subprocess.Popen(
-            [sys.executable, "-B", str(EXAMPLE), "--database", database.info.dsn, *arguments],
-            env={**os.environ, "HALYARD_KEY": key},
+            [sys.executable, "-B", "-m", "halyard.loader", "--database", database.info.dsn, *arguments],
+            env={**os.environ, "HALYARD_KEY": key, "PYTHONPATH": str(ROOT / "clients" / "python")},
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,

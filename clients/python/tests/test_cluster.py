@@ -28,7 +28,7 @@ from halyard import (
 from halyard.websocket import WebSocket
 
 from .cluster import ROOT, Cluster
-from .postgres import Database, Loader, postgres
+from .postgres import Database, Loader, another, postgres
 
 RIVAL_ACCOUNT = 225_001
 
@@ -216,7 +216,10 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
     async def test_the_market_maker_and_the_loader_go_on_through_the_loss_of_their_site(self) -> None:
         database = self.enterContext(postgres())
         self.cluster.run("key add", "firm-3", "--role", "clearing", "--out", str(self.cluster.folder / "clearing.key"))
+        self.cluster.run("key add", "firm-1", "--role", "read-only", "--out", str(self.cluster.folder / "firm.key"))
         loader = self.start_loader(database)
+        makers_database = self.enterContext(another(database, "maker"))
+        makers_loader = self.start_loader(makers_database, "firm.key", "--from", "2001-01-01T00:00:00+01:00")
         maker = await self.start_market_maker()
         fills: list[Ack | Fill] = []
         feed: list[Snapshot | Update] = []
@@ -241,7 +244,7 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
                 await trade(2)
                 # Its second death comes between the rows and their cursor.
                 with database.transaction():
-                    database.execute("lock trade_cursor in share mode")
+                    database.execute("lock halyard.loader in share mode")
                     loader = await asyncio.to_thread(self.start_loader, database)
                     await until(lambda: bool(loader.rows("select pid from pg_locks where not granted")))
                     loader.kill()
@@ -266,19 +269,23 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         sequences = [update.sequence for update in feed if isinstance(update, Update)]
         self.assertEqual(sequences, list(range(sequences[0], depth.sequence + 1)))
 
-        await until(lambda: (taken[-1].trade_id,) in loader.rows("select trade_id from trade_events"))
-        columns = "select type, trade_id, quantity, buyer_firm, buyer_account, seller_account from trade_events"
-        parties = {"buy": ("firm-2", RIVAL_ACCOUNT, 9), "sell": ("firm-1", 9, RIVAL_ACCOUNT)}
-        self.assertCountEqual(
-            loader.rows(columns + " where instrument = 'I0001'"),
-            [("trade", fill.trade_id, fill.quantity, *parties[fill.side]) for fill in taken],
-        )
+        makers = [(fill.trade_id, "firm-1", 9, fill.quantity, fill.side == "sell") for fill in taken]
+        takers = [(fill.trade_id, "firm-2", RIVAL_ACCOUNT, fill.quantity, fill.side == "buy") for fill in taken]
+        where = " where instrument = 'I0001'"
+        for each, expected in ((loader, makers + takers), (makers_loader, makers)):
+            await until(lambda: (taken[-1].trade_id,) in each.rows("select trade_id from halyard.fills"))
+            await until(lambda: not each.rows("select from halyard.orders" + where + " and status = 'open'"))
+            columns = "select trade_id, firm, account, quantity, side = 'buy' from halyard.fills"
+            self.assertCountEqual(each.rows(columns + where), expected)
+            self.assertIn((9, inventory), each.rows("select account, quantity from halyard.positions" + where))
+            filled = each.rows("select sum(filled_quantity) from halyard.orders" + where + " and account = 9")
+            self.assertEqual(filled, [(sum(fill.quantity for fill in taken),)])
         public = [event.trade_id for update in feed if isinstance(update, Update) for event in update.events]
         self.assertEqual(list(filter(None, public)), [fill.trade_id for fill in taken])
 
-    def start_loader(self, database: Database) -> Loader:
-        key = (self.cluster.folder / "clearing.key").read_text()
-        loader = Loader(database, key, "--ca-file", str(self.cluster.ca_file), *self.cluster.gateways)
+    def start_loader(self, database: Database, key_file: str = "clearing.key", *options: str) -> Loader:
+        key = (self.cluster.folder / key_file).read_text()
+        loader = Loader(database, key, *options, "--ca-file", str(self.cluster.ca_file), *self.cluster.gateways)
         self.addCleanup(loader.kill)
         loader.await_line(f"following {self.cluster.gateways[0]}")
         return loader

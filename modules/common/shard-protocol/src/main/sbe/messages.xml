@@ -77,6 +77,11 @@
     <field name="historyOffset" id="3" type="int64"/>
     <data name="topics" id="4" type="Bytes" description="Up to 65,536 int32s"/>
   </sbe:message>
+  <sbe:message name="FindTime" id="420" description="Answered by a HistoryPage of one block: the last before the stamps reach this time, or else the history's first.">
+    <field name="request" id="1" type="int64"/>
+    <field name="timeMicros" id="2" type="int64"/>
+    <field name="position" id="3" type="int64" description="A replica that has not matched this far fails the query."/>
+  </sbe:message>
   <sbe:message name="QueryOrder" id="7" description="Answered by OrderState. With a naming, FirstId comes before that, or in its place if there is no first ID.">
     <field name="request" id="1" type="int64"/>
     <field name="account" id="2" type="int32"/>

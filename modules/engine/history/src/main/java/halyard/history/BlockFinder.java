@@ -3,6 +3,7 @@ package halyard.history;
 import halyard.events.EventBlock;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
 
@@ -32,25 +33,30 @@ final class BlockFinder {
 
     /** The offset of the last block below {@code limit} that starts a group at or before the position. */
     long find(long position, long limit) {
-        int low = 0;
-        int high = segments.indexOf(limit - 1);
-        // A recent position must be found without the archive.
-        int firstRecent = segments.indexOf(segments.stubs.end());
-        while (low < high) {
-            int middle = low < firstRecent && firstRecent <= high ? firstRecent : (low + high + 1) >>> 1;
-            if (EventBlock.position(reader.buffer(), reader.load(segments.start(middle))) <= position) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
-        }
-        for (int segment = low; segment >= 0; segment--) {
+        int last = bisect(limit, block -> EventBlock.position(reader.buffer(), block) <= position);
+        for (int segment = last; segment >= 0; segment--) {
             long found = walk(segments.start(segment), position, limit);
             if (found >= 0) {
                 return found;
             }
         }
         return 0;
+    }
+
+    /** The offset of a block below {@code limit} that is stamped before the time, while the next is not. Else it is 0. */
+    long findBefore(long timeMicros, long limit) {
+        IntPredicate isEarlier = block -> EventBlock.timeMicros(reader.buffer(), block) < timeMicros;
+        long found = segments.start(bisect(limit, isEarlier));
+        long end = Math.min(limit, segments.endOfFileWith(found));
+        for (long offset = found; offset < end; ) {
+            int block = reader.load(offset);
+            if (!isEarlier.test(block)) {
+                break;
+            }
+            found = offset;
+            offset += EventBlock.length(reader.buffer(), block);
+        }
+        return found;
     }
 
     /** Whether an intact block lies across this offset. Throws for the first damaged block on the way to it. */
@@ -61,6 +67,23 @@ final class BlockFinder {
             reached += EventBlock.length(reader.buffer(), reader.load(reached));
         }
         return reached > offset;
+    }
+
+    /** The index of a file whose first block passes the test, while the next file's doesn't. Else it is 0. */
+    private int bisect(long limit, IntPredicate test) {
+        int low = 0;
+        int high = segments.indexOf(limit - 1);
+        // A recent block must be found without the archive.
+        int firstRecent = segments.indexOf(segments.stubs.end());
+        while (low < high) {
+            int middle = low < firstRecent && firstRecent <= high ? firstRecent : (low + high + 1) >>> 1;
+            if (test.test(reader.load(segments.start(middle)))) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
     }
 
     private long walk(long fileStart, long position, long limit) {

@@ -107,6 +107,8 @@ final class FilePages {
         try {
             if (request.position() > 0) {
                 offset = finder.find(request.position(), limit);
+            } else if (request.timeMicros() > 0) {
+                offset = finder.findBefore(request.timeMicros(), limit);
             }
             copyOrExplain(request.maxLength());
         } finally {

@@ -296,6 +296,11 @@ public final class History implements AutoCloseable {
         log.pages.read(0, position, maxLength, then);
     }
 
+    /** Reads one block that is stamped before a time above 0, while the next is not. If it meets none, it reads the first. */
+    public void readLastBefore(long timeMicros, PageCallback then) {
+        log.pages.readLastBefore(timeMicros, then);
+    }
+
     /** The offset of a block that failed its checksum, or -1. Whatever needs it is pending until {@link #repair}. */
     public long damagedOffset() {
         return log.repair.damagedOffset();

@@ -10,10 +10,13 @@ final class PageReads {
     private static final int MAX_PAGE_BYTES = 1 << 20;
     private static final long MAX_QUEUED_NS = 1_000_000_000;
 
-    /** Asks for the blocks from an offset, or from a position if that is above 0. */
-    record Request(long offset, long position, int maxLength, PageCallback then, long expiresNs) {
+    /** Asks for the blocks from an offset, or from a position or a time if that is above 0. */
+    record Request(long offset, long position, long timeMicros, int maxLength, PageCallback then, long expiresNs) {
         boolean isForSamePage(Request other) {
-            return offset == other.offset && position == other.position && maxLength == other.maxLength;
+            return offset == other.offset
+                    && position == other.position
+                    && timeMicros == other.timeMicros
+                    && maxLength == other.maxLength;
         }
     }
 
@@ -34,15 +37,23 @@ final class PageReads {
     }
 
     void read(long offset, long position, int maxLength, PageCallback then) {
+        add(offset, position, 0, maxLength, then);
+    }
+
+    void readLastBefore(long timeMicros, PageCallback then) {
+        add(0, 0, timeMicros, 1, then);
+    }
+
+    private void add(long offset, long position, long timeMicros, int maxLength, PageCallback then) {
         long expiresNs = storage.loop.nanoTime() + MAX_QUEUED_NS;
-        fresh.add(new Request(offset, position, Math.min(maxLength, MAX_PAGE_BYTES), then, expiresNs));
+        fresh.add(new Request(offset, position, timeMicros, Math.min(maxLength, MAX_PAGE_BYTES), then, expiresNs));
         storage.loop.wake();
     }
 
     void work(long nowNs) {
         for (int left = fresh.size(); left > 0; left--) {
             Request request = fresh.remove();
-            long offset = request.position > 0 && tail.end() > 0 ? tail.find(request.position) : request.offset;
+            long offset = offsetInTail(request);
             if (offset < tail.start() && tail.start() > 0 && request.offset >= 0 && !mayNeedMissing(request)) {
                 recent.add(request);
             } else {
@@ -56,9 +67,17 @@ final class PageReads {
         archived.work(tail.start(), nowNs);
     }
 
+    /** Below the tail's start, if it is not there. */
+    private long offsetInTail(Request request) {
+        if (request.timeMicros > 0) {
+            return Math.max(0, tail.findBefore(request.timeMicros));
+        }
+        return request.position > 0 && tail.end() > 0 ? tail.find(request.position) : request.offset;
+    }
+
     private boolean mayNeedMissing(Request request) {
         Missing missing = segments.missing();
-        return request.position > 0 ? missing.length() > 0 : missing.includes(request.offset);
+        return request.position > 0 || request.timeMicros > 0 ? missing.length() > 0 : missing.includes(request.offset);
     }
 
     private int copyFromTail(long offset, int maxLength) {

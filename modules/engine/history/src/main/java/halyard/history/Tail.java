@@ -139,6 +139,24 @@ final class Tail implements BlockSource {
         return -1;
     }
 
+    /** The offset of a block that is stamped before the time, while the next is not. It is -1 if there is none in memory. */
+    long findBefore(long timeMicros) {
+        for (int i = chunks.size() - 1; i >= 0; i--) {
+            Chunk chunk = chunks.get(i);
+            DirectBuffer blocks = chunk.memory.view;
+            int found = -1;
+            for (int at = 0;
+                    at < chunk.length && EventBlock.timeMicros(blocks, at) < timeMicros;
+                    at += EventBlock.length(blocks, at)) {
+                found = at;
+            }
+            if (found >= 0) {
+                return chunk.start + found;
+            }
+        }
+        return -1;
+    }
+
     Chunk chunkAt(long offset) {
         // All but the last are nearly full, so counting back from that one falls short by few.
         int index = chunks.size() - 1;

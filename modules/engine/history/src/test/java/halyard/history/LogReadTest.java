@@ -44,6 +44,31 @@ class LogReadTest {
     }
 
     @Test
+    void everyTimeIsFoundInMemoryInFilesAndInTheArchive() {
+        var capped = new Replica(1, HistorySettings.tiny().keepingRecent(32 << 10));
+        capped.market.sweep(1200);
+        capped.trade(1500);
+        capped.world.runFor(10 * Replica.SECOND);
+        assertThat(capped.history.isArchived(0)).isTrue();
+
+        assertCrossingsAreFound(capped);
+        capped.sync();
+        capped.restart();
+        assertCrossingsAreFound(capped);
+    }
+
+    @Test
+    void whereClocksWereSetBackOverATimeOneOfItsCrossingsIsFound() {
+        for (long errorMicros : new long[] {5000, 0, 9000, -3000, 0}) {
+            market.clockErrorMicros = errorMicros;
+            replica.trade(500);
+        }
+        replica.world.runFor(Replica.SECOND);
+
+        assertCrossingsAreFound(replica);
+    }
+
+    @Test
     void anOffsetWhereNoBlockStartsIsRefusedAndIsNoDamage() {
         fill();
         replica.repairs = false;
@@ -74,6 +99,25 @@ class LogReadTest {
         assertThat(read(0, 1000).length()).isZero();
         assertThat(replica.page(then -> replica.history.readFrom(1, 1000, then)).length())
                 .isZero();
+        assertThat(replica.page(then -> replica.history.readLastBefore(1, then)).length())
+                .isZero();
+    }
+
+    private static void assertCrossingsAreFound(Replica replica) {
+        Market market = replica.market;
+        for (int block : market.blockOffsets) {
+            for (int later = 0; later <= 1; later++) {
+                long time = Math.max(1, EventBlock.timeMicros(market.log, block) + later);
+                Page page = replica.page(then -> replica.history.readLastBefore(time, then));
+                int next = (int) page.offset() + page.length();
+                assertThat(page.blocks()).isEqualTo(replica.expected(page.offset(), page.length()));
+                assertThat(EventBlock.timeMicros(page.blocks(), 0)).isLessThan(time);
+                assertThat(page.length()).isEqualTo(EventBlock.length(page.blocks(), 0));
+                if (next < market.length) {
+                    assertThat(EventBlock.timeMicros(market.log, next)).isGreaterThanOrEqualTo(time);
+                }
+            }
+        }
     }
 
     private void fill() {

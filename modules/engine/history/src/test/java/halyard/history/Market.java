@@ -44,6 +44,7 @@ final class Market {
     final List<Integer> blockOffsets = new ArrayList<>();
     int length;
     long position;
+    long clockErrorMicros;
 
     private final RandomGenerator random;
     private final Books books = new Books(1);
@@ -100,7 +101,7 @@ final class Market {
     /** Adds a mix of all kinds of action, in blocks of a few. */
     void trade(int count) {
         for (int left = count; left > 0; ) {
-            writer.begin(position + 1, EPOCH, position * 7);
+            writer.begin(position + 1, EPOCH, position * 7 + clockErrorMicros);
             for (int size = 1 + random.nextInt(12); size > 0 && left > 0; size--, left--) {
                 apply(randomAction());
             }
@@ -110,7 +111,7 @@ final class Market {
 
     /** Adds a block or more with these actions. */
     void send(Action... actions) {
-        writer.begin(position + 1, EPOCH, position * 7);
+        writer.begin(position + 1, EPOCH, position * 7 + clockErrorMicros);
         for (Action action : actions) {
             apply(action);
         }

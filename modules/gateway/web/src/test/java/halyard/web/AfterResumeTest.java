@@ -8,6 +8,7 @@ import halyard.runtime.Address;
 import halyard.venue.VenueFolder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +78,23 @@ class AfterResumeTest extends VenueTest {
                         north.address(), "trades?cursor=" + before.get("cursor").asText()))
                 .hasSize(1)
                 .isEqualTo(ClearingReader.readAll(south.address(), "trades"));
+    }
+
+    @Test
+    void soIsAFirmsStreamUnlessItStartsAtATimeOrNow() {
+        String stream = "/v1/firm/orders?";
+        JsonNode refusal = north.get(stream + "cursor=firm1_" + venue.venue().id() + "_0.99999.1-0.0.0")
+                .body();
+
+        assertThat(refusal.at("/cuts/0/position"))
+                .isEqualTo(north.get("/v1/cuts").ok().at("/cuts/0/position"));
+        Map.of("cursor=" + refusal.get("cursor").asText(), 0, "from=now", 0, "from=2001-01-01T00:00:00Z", 3)
+                .forEach((query, events) -> {
+                    try (var reader = new ClearingReader(north.address(), stream + query, "key-1")) {
+                        assertThat(reader.catchUp()).as(query).hasSize(events);
+                        assertThat(reader.cursor).contains("_1.");
+                    }
+                });
     }
 
     @Test

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** Reads a clearing stream, and holds its lines to the description. */
+/** Reads a clearing stream or a firm's, and holds its lines to the description. */
 final class ClearingReader implements AutoCloseable {
     static final String KEY = "clears";
 
@@ -25,7 +25,8 @@ final class ClearingReader implements AutoCloseable {
     private final Iterator<String> lines;
 
     ClearingReader(Address address, String target, String key) {
-        var request = HttpRequest.newBuilder(URI.create("http://" + address + "/v1/clearing/" + target))
+        var request = HttpRequest.newBuilder(
+                        URI.create("http://" + address + "/v1/clearing/").resolve(target))
                 .header("Authorization", "Bearer " + key);
         var response = Caller.HTTP
                 .sendAsync(request.build(), HttpResponse.BodyHandlers.ofLines())

@@ -55,6 +55,8 @@ class FaultsTest extends VenueTest {
         List<String> queries = List.of(
                 "/v1/orders/status?account=301&instrument=I4&client_id=s",
                 "/v1/orders",
+                "/v1/fills?from=now",
+                "/v1/fills?from=2001-01-01T00:00:00Z",
                 "/v1/depth?instrument=I4",
                 "/v1/trades?instrument=I4");
         queries.forEach(query -> beside.get(query).ok());

@@ -290,7 +290,8 @@ class HttpTest extends VenueTest {
                         .doesNotStartWith("refused");
             }
             if (methods.has("get")) {
-                assertThat(north.get(path).status()).isNotIn(404, 405);
+                String refused = path.equals("/v1/firm/orders") ? "?from=never" : ""; // Its answer has no end.
+                assertThat(north.get(path + refused).status()).isNotIn(404, 405);
             }
         });
     }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeLoop;
 import halyard.gateway.base.GatewaySettings;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,29 @@ class LostArchiveTest {
             assertThat(get("/v1/clearing/" + stream, "clears", 12_000))
                     .contains("\"cause\":\"unavailable\"", "shard 0's history at position 1");
         }
+    }
+
+    @Test
+    void soIsASearchForATimeWhichThenFreesItsPlace() {
+        for (int attempt = 0; attempt < 6; attempt++) {
+            assertThat(get("/v1/firm/orders?from=1970-01-01T00:00:00Z", "key", 2000))
+                    .startsWith("HTTP/1.1 503");
+        }
+        assertThat(get("/v1/firm/orders?from=9999-01-01T00:00:00Z", "key", 100)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void searchesForATimeAreFewAtOnce() {
+        List<Reader> readers = IntStream.range(0, 5).mapToObj(i -> new Reader()).toList();
+        port.engines.forEach(FakeLoop::pause);
+        readers.forEach(reader -> send(
+                reader.socket,
+                "GET /v1/fills?from=1970-01-01T00:00:00Z HTTP/1.1\r\nAuthorization: Bearer key\r\n\r\n"));
+        port.world.runFor(10 * MS);
+
+        assertThat(readers)
+                .filteredOn(reader -> reader.heard.indexOf("HTTP/1.1 429") == 0)
+                .hasSize(1);
     }
 
     @Test

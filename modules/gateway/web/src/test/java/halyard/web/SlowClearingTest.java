@@ -10,18 +10,21 @@ import halyard.runtime.LinkHandler;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** To a gateway, a reader that works through its own socket's buffer looks like one that has stopped. */
 class SlowClearingTest {
+    private static final String CLEARING = "/v1/clearing/orders";
+    private static final String FIRM = "/v1/firm/orders";
     private static final int ORDERS = 15_000;
     private static final int ORDERS_AT_ONCE = 100;
 
     private final SimulatedPort port = new SimulatedPort();
-    private final Reader slow;
 
-    SlowClearingTest() {
-        slow = openStream();
+    private Reader fallBehindOn(String path) {
+        Reader slow = open(path);
         slow.loop.pause();
         var trader = new Reader();
         for (int i = 1; i <= ORDERS; i++) {
@@ -37,33 +40,41 @@ class SlowClearingTest {
             }
         }
         port.world.runFor(30_000 * MS);
+        return slow;
     }
 
-    @Test
-    void itKeepsItsStream() {
-        assertThat(lastEventOfSlowStream()).contains("\"o" + ORDERS + "\"");
+    @ParameterizedTest
+    @ValueSource(strings = {CLEARING, FIRM})
+    void itKeepsItsStream(String path) {
+        Reader slow = fallBehindOn(path);
+
+        assertThat(lastEventOf(slow)).contains("\"o" + ORDERS + "\"");
         assertThat(slow.socket.isOpen()).isTrue();
     }
 
-    @Test
-    void untilAnotherNeedsItsPlace() {
-        List<Reader> others =
-                IntStream.rangeClosed(1, 33).mapToObj(i -> openStream()).toList();
+    @ParameterizedTest
+    @CsvSource({CLEARING + ",32," + FIRM, FIRM + ",8," + CLEARING})
+    void untilAnotherOfItsKindNeedsItsPlace(String path, int places, String otherKind) {
+        Reader slow = fallBehindOn(path);
+        List<Reader> others = IntStream.rangeClosed(0, places)
+                .mapToObj(i -> open(path + "?from=now"))
+                .toList();
 
-        assertThat(others.subList(0, 32)).allMatch(other -> other.status.equals("HTTP/1.1 200"));
-        assertThat(others.get(32).status).isEqualTo("HTTP/1.1 429");
-        assertThat(lastEventOfSlowStream()).doesNotContain("\"o" + ORDERS + "\"");
+        assertThat(open(otherKind + "?from=now").status).isEqualTo("HTTP/1.1 200");
+        assertThat(others.subList(0, places)).allMatch(other -> other.status.equals("HTTP/1.1 200"));
+        assertThat(others.get(places).status).isEqualTo("HTTP/1.1 429");
+        assertThat(lastEventOf(slow)).doesNotContain("\"o" + ORDERS + "\"");
     }
 
-    private String lastEventOfSlowStream() {
+    private String lastEventOf(Reader slow) {
         slow.loop.resume();
         port.world.runFor(2000 * MS);
         return slow.lastEvent;
     }
 
-    private Reader openStream() {
+    private Reader open(String target) {
         var reader = new Reader();
-        send(reader.socket, "GET /v1/clearing/orders HTTP/1.1\r\nAuthorization: Bearer clears\r\n\r\n");
+        send(reader.socket, "GET " + target + " HTTP/1.1\r\nAuthorization: Bearer clears\r\n\r\n");
         port.world.runFor(50 * MS);
         return reader;
     }

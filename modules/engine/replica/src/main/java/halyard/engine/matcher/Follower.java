@@ -13,6 +13,7 @@ import halyard.shardprotocol.sbe.CopyHistoryDecoder;
 import halyard.shardprotocol.sbe.CopyIndexDecoder;
 import halyard.shardprotocol.sbe.EndQueryDecoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
+import halyard.shardprotocol.sbe.FindTimeDecoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.QueryMarketsDecoder;
@@ -121,6 +122,7 @@ final class Follower {
             case QuerySessionsDecoder.TEMPLATE_ID ->
                 queries.querySessions(request.as(new QuerySessionsDecoder()).request(), request.rest());
             case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(request.as(new ReadHistoryDecoder()));
+            case FindTimeDecoder.TEMPLATE_ID -> queries.findTime(request.as(new FindTimeDecoder()));
             case ReadExcerptsDecoder.TEMPLATE_ID ->
                 queries.readExcerpts(request.as(new ReadExcerptsDecoder()), request.rest());
             case QueryOrdersDecoder.TEMPLATE_ID -> queries.openView(request.as(new QueryOrdersDecoder()));

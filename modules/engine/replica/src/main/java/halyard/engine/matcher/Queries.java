@@ -18,6 +18,7 @@ import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.NamingRule;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Topic;
+import halyard.shardprotocol.sbe.FindTimeDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryRiskDecoder;
 import halyard.shardprotocol.sbe.QueryTripsDecoder;
@@ -114,6 +115,23 @@ final class Queries {
                 replies.excerpts(request, offset, blocks, length);
             }
         }));
+    }
+
+    void findTime(FindTimeDecoder message) {
+        long request = message.request();
+        if (reads == MAX_READS || !parts.isServing() || parts.matcher().state().position < message.position()) {
+            replies.queryFailed(request);
+            return;
+        }
+        reads++;
+        parts.history().readLastBefore(Math.max(1, message.timeMicros()), (offset, block, length) -> {
+            reads--;
+            if (length < 0) {
+                replies.queryFailed(request);
+            } else {
+                replies.historyPage(request, offset, block, length);
+            }
+        });
     }
 
     void queryOrder(long request, int account, int instrument, ByteReader idAndNaming) {

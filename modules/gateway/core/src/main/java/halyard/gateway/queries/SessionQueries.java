@@ -104,6 +104,14 @@ public final class SessionQueries {
         }
     }
 
+    /** Finds the position after which the shard's stamps reach a time. It is no later than a {@link #fresh} one. */
+    public void findTime(int shard, long timeMicros, long answerByNs, Freshness listener) {
+        fresh(
+                shard,
+                answerByNs,
+                new TimeQuery(asker.caller, allShards.get(shard), timeMicros, context.busyNsAt(answerByNs), listener));
+    }
+
     /** For answers that are made from the feed. The listener may hear a failure during this call. */
     public void fresh(int shard, long answerByNs, Freshness listener) {
         if (allShards.get(shard).admits(listener.payer(asker.caller.firmId()))) {

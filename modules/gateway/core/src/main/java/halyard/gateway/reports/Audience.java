@@ -9,21 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The readers in a scan, indexed so that an event costs in proportion to those who want it. */
 final class Audience {
+    static final int ALL_FIRMS = -1;
+
     private static final List<Reader> NOBODY = List.of();
 
     private final BySession<Reader> reportsBySession = new BySession<>();
     private final Int2ObjectHashMap<List<Reader>> copiesByFirm = new Int2ObjectHashMap<>();
-    private final List<Reader> venueCopies = new ArrayList<>();
+    private final Int2ObjectHashMap<List<Reader>> eventReadersByFirm = new Int2ObjectHashMap<>();
     private final List<Reader> wholeFeeds = new ArrayList<>();
     private final Int2ObjectHashMap<List<Reader>> feedsByInstrument = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<List<Reader>> watchersByInstrument = new Int2ObjectHashMap<>();
 
     void add(Reader reader) {
-        if (reader.isOfVenue) {
-            venueCopies.add(reader);
-        } else if (reader.isCopy) {
-            copiesByFirm
-                    .computeIfAbsent(reader.caller.firmId(), absent -> new ArrayList<>())
+        if (reader.isCopy) {
+            tableOf(reader)
+                    .computeIfAbsent(firmOf(reader), absent -> new ArrayList<>())
                     .add(reader);
         } else if (!reader.isFeed) {
             reader.sibling = reportsOf(reader.caller.key);
@@ -40,12 +40,10 @@ final class Audience {
     }
 
     void remove(Reader reader) {
-        if (reader.isOfVenue) {
-            venueCopies.remove(reader);
-        } else if (reader.isCopy) {
-            List<Reader> copies = copiesByFirm.getOrDefault(reader.caller.firmId(), NOBODY);
+        if (reader.isCopy) {
+            List<Reader> copies = tableOf(reader).getOrDefault(firmOf(reader), NOBODY);
             if (copies.remove(reader) && copies.isEmpty()) {
-                copiesByFirm.remove(reader.caller.firmId());
+                tableOf(reader).remove(firmOf(reader));
             }
         } else if (!reader.isFeed) {
             removeReports(reader);
@@ -78,8 +76,12 @@ final class Audience {
                 : copiesByFirm.getOrDefault(SessionKey.firm(session), NOBODY);
     }
 
-    List<Reader> venueCopies() {
-        return venueCopies;
+    boolean hasEventReaders() {
+        return !eventReadersByFirm.isEmpty();
+    }
+
+    List<Reader> eventReadersOf(int firm) {
+        return eventReadersByFirm.getOrDefault(firm, NOBODY);
     }
 
     List<Reader> wholeFeeds() {
@@ -111,7 +113,14 @@ final class Audience {
         }
     }
 
-    private Int2ObjectHashMap<List<Reader>> tableOf(Reader feed) {
-        return feed.watcher == null ? feedsByInstrument : watchersByInstrument;
+    private Int2ObjectHashMap<List<Reader>> tableOf(Reader reader) {
+        if (reader.isCopy) {
+            return reader.takesEvents ? eventReadersByFirm : copiesByFirm;
+        }
+        return reader.watcher == null ? feedsByInstrument : watchersByInstrument;
+    }
+
+    private static int firmOf(Reader copy) {
+        return copy.isOfVenue ? ALL_FIRMS : copy.caller.firmId();
     }
 }

@@ -69,7 +69,10 @@ public final class Reader {
     /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
     boolean isCopy;
 
-    /** Of a copy: it takes the events of all firms, and not reports. */
+    /** Of a copy: it takes events, and not reports. */
+    boolean takesEvents;
+
+    /** Those of all firms, and not only its own. */
     boolean isOfVenue;
 
     /** The version of the {@code EventFilter} that has its topics, or 0 if it is not counted in them. */
@@ -130,9 +133,15 @@ public final class Reader {
         return reader;
     }
 
-    static Reader ofVenue(Recipient recipient, Cursor cursor, boolean onlyTrades) {
+    static Reader ofFirmsEvents(Recipient recipient, Cursor cursor) {
         Reader reader = ofReports(recipient, cursor.shard(), cursor);
         reader.isCopy = true;
+        reader.takesEvents = true;
+        return reader;
+    }
+
+    static Reader ofVenue(Recipient recipient, Cursor cursor, boolean onlyTrades) {
+        Reader reader = ofFirmsEvents(recipient, cursor);
         reader.isOfVenue = true;
         reader.wantsOnlyTrades = onlyTrades;
         reader.hasAskedForRecord = true; // Its own firm's says nothing of the others.

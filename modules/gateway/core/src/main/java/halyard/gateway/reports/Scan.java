@@ -9,6 +9,7 @@ import halyard.gateway.directory.ShardRules;
 import halyard.gateway.uplink.GroupReader;
 import halyard.gateway.uplink.OwnFill;
 import halyard.orders.FeedNotice;
+import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.orders.StatusChange;
 import halyard.orders.StepKind;
@@ -145,7 +146,9 @@ public final class Scan {
                     observer.beforeReports(event, buffer, start);
                 }
                 report();
-                copyToClearing();
+                if (audience.hasEventReaders()) {
+                    copyEvent();
+                }
                 observer.onEvent(event, buffer, start);
                 feed(event.offset() == block + EventBlock.length(buffer, block));
             } else if (event.kind == EventKind.CONTROL) {
@@ -261,8 +264,22 @@ public final class Scan {
         }
     }
 
-    private void copyToClearing() {
-        List<Reader> copies = audience.venueCopies();
+    private void copyEvent() {
+        copyEventFor(Audience.ALL_FIRMS);
+        int session = event.kind == EventKind.CUT ? event.cut.order.session : event.action.session;
+        int counterpart = event.kind == EventKind.FILL ? event.fill.makerSession : session;
+        if (event.kind == EventKind.BUST) {
+            session = event.bust().buyer().session();
+            counterpart = event.bust().seller().session();
+        }
+        copyEventFor(SessionKey.firm(session));
+        if (SessionKey.firm(counterpart) != SessionKey.firm(session)) {
+            copyEventFor(SessionKey.firm(counterpart));
+        }
+    }
+
+    private void copyEventFor(int firm) {
+        List<Reader> copies = audience.eventReadersOf(firm);
         for (int i = 0; i < copies.size(); i++) {
             Reader reader = copies.get(i);
             if (reader.lacks(event.position, offset)) {

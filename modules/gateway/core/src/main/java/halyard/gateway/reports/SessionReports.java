@@ -46,6 +46,11 @@ public final class SessionReports {
         restart(Reader.ofVenue(recipient, cursor, onlyTrades), cursor);
     }
 
+    /** Likewise, but only the events in which its firm has a part. A trade still has both sides. */
+    public void copyFirm(Cursor cursor) {
+        restart(Reader.ofFirmsEvents(recipient, cursor), cursor);
+    }
+
     /** All of the shard's reports up to here have been sent. {@link Position#NONE} until they have started. */
     public long position(int shard) {
         if (caller.is(Caller.FAILED)) {

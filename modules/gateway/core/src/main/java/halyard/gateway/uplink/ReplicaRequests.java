@@ -21,6 +21,7 @@ import halyard.shardprotocol.sbe.ChangeRiskEncoder;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
+import halyard.shardprotocol.sbe.FindTimeEncoder;
 import halyard.shardprotocol.sbe.HasVenueFileEncoder;
 import halyard.shardprotocol.sbe.HeedsEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
@@ -238,6 +239,15 @@ public final class ReplicaRequests extends LinkRequests {
                 .request(request)
                 .position(position)
                 .historyOffset(historyOffset)
+                .limit());
+    }
+
+    public void findTime(long request, long timeMicros, long position) {
+        commit(new FindTimeEncoder()
+                .wrapAndApplyHeader(claim(ROOM), 0, header)
+                .request(request)
+                .timeMicros(timeMicros)
+                .position(position)
                 .limit());
     }
 

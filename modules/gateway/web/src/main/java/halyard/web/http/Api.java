@@ -3,6 +3,7 @@ package halyard.web.http;
 import halyard.adapter.Host;
 import halyard.adapter.HttpDate;
 import halyard.adapter.TextCore;
+import halyard.gateway.base.FairPlaces;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.pool.PoolThread;
@@ -68,6 +69,7 @@ public final class Api {
     private final SharedSessions sessions;
     private final FillPage.Shared fillPages;
     private final Set<ClearingStream> clearingStreams = new HashSet<>();
+    private final FairPlaces timeSearches;
     private final byte[] description = readDescription();
     private final Allowance keylessRequests = new Allowance(KEYLESS_PER_SECOND);
 
@@ -83,6 +85,7 @@ public final class Api {
         this.sockets = sockets;
         date = new HttpDate(loop);
         sessions = new SharedSessions(core, host.limits(), text.meters);
+        timeSearches = host.limits().placesOf("searches for a time", StartSearch.MAX_FOR_A_TIME);
         fillPages = new FillPage.Shared(core.shards.length, new ArrayList<>(), text::later);
     }
 
@@ -100,7 +103,7 @@ public final class Api {
     }
 
     PoolThread<Receiver> threadFor(HttpRequest request, @Nullable Login login) {
-        if (request.uri().startsWith(Route.CLEARING)) {
+        if (request.uri().startsWith(Route.CLEARING) || request.uri().startsWith(Route.FIRM_ORDERS.path)) {
             return request.uri().startsWith(Route.CLEARING_TRADES.path)
                     ? threads.forClearingTrades()
                     : threads.forClearingOrders();
@@ -212,9 +215,9 @@ public final class Api {
                     sessions.use(login, 0, exchange, session -> session.askOpenOrders(exchange, scope));
                 });
             case RISK -> onCore(exchange, login -> callRisk(exchange, Risk.question(fields, core), login));
-            case FILLS -> onCore(exchange, login -> FillPage.start(fillPages, exchange, fields, core, login));
-            case CLEARING_TRADES, CLEARING_ORDERS ->
-                onCore(exchange, login -> ClearingStream.start(clearingStreams, exchange, fields, core, login));
+            case FILLS -> onCore(exchange, login -> FillPage.start(fillPages, requestOf(exchange, login), fields));
+            case FIRM_ORDERS, CLEARING_TRADES, CLEARING_ORDERS ->
+                onCore(exchange, login -> ClearingStream.start(clearingStreams, requestOf(exchange, login), fields));
             case VENUE -> {
                 fields.requireAllRead();
                 onCore(exchange, login -> exchange.answer(describeVenue(login)));
@@ -242,6 +245,13 @@ public final class Api {
                 exchange.refuse(HttpResponseStatus.UPGRADE_REQUIRED, "open this path as a WebSocket, with no query");
             }
         }
+    }
+
+    private StartSearch.Request requestOf(Exchange exchange, Login login) {
+        return new StartSearch.Request(exchange, core, login, timeSearches, text::later, work -> {
+            exchange.peer().inShare(() -> onCore(exchange, work));
+            loop.wake();
+        });
     }
 
     private void stream(Exchange exchange, Fields fields) {

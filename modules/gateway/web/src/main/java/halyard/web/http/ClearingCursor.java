@@ -18,15 +18,20 @@ final class ClearingCursor {
     /** By shard: how many events of the next position an earlier connection has sent, and this one has yet to pass. */
     private final int[] toSkip;
 
-    /** No text means the venue's beginning. Throws {@link BadRequest}. */
-    ClearingCursor(GatewayCore core, String stream, @Nullable String text) {
+    ClearingCursor(GatewayCore core, String stream, FillCursor[] shards) {
         this.core = core;
-        prefix = stream + "_" + core.context.venue().id() + "_";
+        this.shards = shards;
+        prefix = prefixOf(core, stream);
+        toSkip = Arrays.stream(shards).mapToInt(FillCursor::fills).toArray();
+    }
+
+    /** No text means the venue's beginning. Throws {@link BadRequest}. */
+    static FillCursor[] parse(GatewayCore core, String stream, @Nullable String text) {
+        String prefix = prefixOf(core, stream);
         if (text != null && !text.startsWith(prefix)) {
             throw new BadRequest("cursor must be one that this venue's stream of " + stream + " gave");
         }
-        shards = FillCursor.parse(text == null ? null : text.substring(prefix.length()), core.shards.length);
-        toSkip = Arrays.stream(shards).mapToInt(FillCursor::fills).toArray();
+        return FillCursor.parse(text == null ? null : text.substring(prefix.length()), core.shards.length);
     }
 
     Cursor forCore(int shard) {
@@ -81,6 +86,10 @@ final class ClearingCursor {
     @Override
     public String toString() {
         return prefix + FillCursor.format(shards);
+    }
+
+    private static String prefixOf(GatewayCore core, String stream) {
+        return stream + "_" + core.context.venue().id() + "_";
     }
 
     private IntStream cutShards() {

@@ -23,16 +23,22 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An HTTP answer that never ends: all firms' trades, or all their order events. Each line is a batch, with the cursor that follows it. The
+ * An HTTP answer that never ends: all firms' trades, all their order events, or one firm's. Each line is a batch, with the cursor that follows it. The
  * core paces it by its backlog, so a slow reader is served from the history.
  */
 final class ClearingStream extends QuietClient implements Peer.Protocol {
-    private static final int MAX_STREAMS_A_THREAD = 32;
+    // On each thread. Firms' streams never take the clearing house's places.
+    private static final int MAX_CLEARING_STREAMS = 32;
+    private static final int MAX_FIRMS_STREAMS = 256;
+    private static final int MAX_STREAMS_OF_A_FIRM = 8;
+
     private static final int MAX_BATCH_EVENTS = 500;
     private static final int ALL_SHARDS = -1;
     private static final int RETRY_MS = 100;
@@ -47,6 +53,9 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
     private final GatewayCore core;
     private final ClearingCursor cursor;
     private final int[] shards;
+    /** The firm whose events it has, or {@link ClearingEvents#CLEARING}. */
+    private final int reader;
+
     private final Session session;
 
     /** By shard: the position that covers all that was acked before the request. */
@@ -61,7 +70,9 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
             GatewayCore core,
             Login login,
             ClearingCursor cursor,
-            int[] shards) {
+            int[] shards,
+            int reader) {
+        this.reader = reader;
         this.openStreams = openStreams;
         this.peer = peer;
         this.core = core;
@@ -75,33 +86,68 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
     }
 
     /** {@code openStreams} are those of this thread. Throws {@code BadRequest} before it has changed anything. */
-    static void start(
-            Set<ClearingStream> openStreams, Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        boolean onlyTrades = exchange.asked == Route.CLEARING_TRADES;
-        var cursor = new ClearingCursor(core, onlyTrades ? "trades" : "orders", fields.optional(Field.CURSOR));
+    static void start(Set<ClearingStream> openStreams, StartSearch.Request request, Fields fields) {
+        GatewayCore core = request.core();
+        Exchange exchange = request.exchange();
+        String name = switch (Objects.requireNonNull(exchange.asked)) {
+            case CLEARING_TRADES -> "trades";
+            case CLEARING_ORDERS -> "orders";
+            default -> "firm" + request.login().firm().id();
+        };
+        FillCursor[] given = ClearingCursor.parse(core, name, fields.optional(Field.CURSOR));
         int chosen = (int) fields.number(Field.SHARD, 0, core.shards.length - 1L, ALL_SHARDS);
-        fields.requireAllRead();
         int[] shards =
                 chosen == ALL_SHARDS ? IntStream.range(0, core.shards.length).toArray() : new int[] {chosen};
-        if (core.isFullFor(login) || !makeRoom(openStreams)) {
+        StartSearch.find(
+                request,
+                fields,
+                given,
+                shards,
+                (login, from) ->
+                        open(openStreams, exchange, core, login, new ClearingCursor(core, name, from), shards));
+    }
+
+    private static void open(
+            Set<ClearingStream> openStreams,
+            Exchange exchange,
+            GatewayCore core,
+            Login login,
+            ClearingCursor cursor,
+            int[] shards) {
+        int reader = exchange.asked == Route.FIRM_ORDERS ? login.firm().id() : ClearingEvents.CLEARING;
+        if (core.isFullFor(login) || !makeRoom(openStreams, reader)) {
             exchange.reject(RejectCause.OVERLOAD, RETRY_MS, null);
         } else if (cursor.predatesACut()) {
             tellCuts(exchange, cursor);
         } else if (exchange.beginEndlessAnswer("application/x-ndjson")) {
-            var stream = new ClearingStream(openStreams, exchange.peer(), core, login, cursor, shards);
+            var stream = new ClearingStream(openStreams, exchange.peer(), core, login, cursor, shards, reader);
             openStreams.add(stream);
             stream.peer.speak(stream);
             for (int shard : shards) {
-                stream.session.reports.copyVenue(cursor.forCore(shard), onlyTrades);
+                if (reader == ClearingEvents.CLEARING) {
+                    stream.session.reports.copyVenue(cursor.forCore(shard), exchange.asked == Route.CLEARING_TRADES);
+                } else {
+                    stream.session.reports.copyFirm(cursor.forCore(shard));
+                }
                 stream.askFresh(shard);
             }
         }
     }
 
-    /** Returns whether there is a place. One that has stalled gives up its own. */
-    private static boolean makeRoom(Set<ClearingStream> openStreams) {
-        if (openStreams.size() >= MAX_STREAMS_A_THREAD) {
+    /** Returns whether there is a place. */
+    private static boolean makeRoom(Set<ClearingStream> openStreams, int reader) {
+        if (reader == ClearingEvents.CLEARING) {
+            return makeRoom(openStreams, stream -> stream.reader == reader, MAX_CLEARING_STREAMS);
+        }
+        return makeRoom(openStreams, stream -> stream.reader == reader, MAX_STREAMS_OF_A_FIRM)
+                && makeRoom(openStreams, stream -> stream.reader != ClearingEvents.CLEARING, MAX_FIRMS_STREAMS);
+    }
+
+    /** A rival that has stalled gives up its place. */
+    private static boolean makeRoom(Set<ClearingStream> openStreams, Predicate<ClearingStream> isRival, int places) {
+        if (openStreams.stream().filter(isRival).count() >= places) {
             openStreams.stream()
+                    .filter(isRival)
                     .filter(stream -> stream.session.outflow.isStalled())
                     .findFirst()
                     .ifPresent(stalled -> {
@@ -110,7 +156,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
                                 EndCause.TOO_SLOW, "another stream needs the place; resume from the cursor");
                     });
         }
-        return openStreams.size() < MAX_STREAMS_A_THREAD;
+        return openStreams.stream().filter(isRival).count() < places;
     }
 
     /** A refusal, since a program could overlook a line. No stream runs through a cut. */
@@ -140,7 +186,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
         } else if (instrument == null) {
             close(Closing.UNAVAILABLE, "this gateway has yet to hear shard " + shard + "'s listings");
         } else if (cursor.take(shard, group.event.position)) {
-            new ClearingEvents(batch(), core.definitionsOf(shard).directory(), instrument, shard).add(group);
+            new ClearingEvents(batch(), core.definitionsOf(shard).directory(), instrument, shard, reader).add(group);
             if (++batchEvents == MAX_BATCH_EVENTS) {
                 sendBatch();
             }

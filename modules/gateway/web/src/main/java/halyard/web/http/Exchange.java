@@ -178,6 +178,10 @@ final class Exchange implements Reply {
         }
     }
 
+    boolean isOver() {
+        return isOver;
+    }
+
     void whenOver(Runnable step) {
         onOver = step;
         if (isOver) {

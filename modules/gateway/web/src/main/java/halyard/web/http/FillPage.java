@@ -101,17 +101,26 @@ final class FillPage extends QuietClient {
     }
 
     /** Throws {@link BadRequest}. */
-    static void start(Shared shared, Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        var question = new Question(
-                core,
-                login,
-                Requests.scope(fields, core),
-                (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT),
-                List.of(FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount)));
-        fields.requireAllRead();
-        if (question.scope.account() != 0 && !core.directory.mayBeOf(login.firm(), question.scope.account())) {
+    static void start(Shared shared, StartSearch.Request request, Fields fields) {
+        GatewayCore core = request.core();
+        Requests.Scope scope = Requests.scope(fields, core);
+        int limit = (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT);
+        FillCursor[] given = FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount);
+        if (scope.account() != 0 && !core.directory.mayBeOf(request.login().firm(), scope.account())) {
             throw new BadRequest("the account is not the firm's");
         }
+        StartSearch.find(
+                request,
+                fields,
+                given,
+                IntStream.range(0, shared.shardCount).toArray(),
+                (login, from) ->
+                        open(shared, request.exchange(), new Question(core, login, scope, limit, List.of(from))));
+    }
+
+    private static void open(Shared shared, Exchange exchange, Question question) {
+        GatewayCore core = question.core;
+        Login login = question.login;
         List<FillPage> firmsPages = shared.pages.stream()
                 .filter(page -> page.firm.id() == login.firm().id())
                 .toList();

@@ -19,6 +19,7 @@ enum Route {
     OPEN_ORDERS("/v1/orders", null),
     ORDER_STATUS("/v1/orders/status", null),
     FILLS("/v1/fills", null),
+    FIRM_ORDERS("/v1/firm/orders", null),
     CLEARING_TRADES(Route.CLEARING + "trades", null),
     CLEARING_ORDERS(Route.CLEARING + "orders", null),
     VENUE("/v1/venue", null),

@@ -18,8 +18,14 @@ import halyard.orders.StepKind;
 import halyard.venue.Instrument;
 import org.jspecify.annotations.Nullable;
 
-/** Writes any firm's events with nothing hidden, which only a clearing key may see. */
-public record ClearingEvents(JsonOut out, Catalogue firms, Instrument instrument, int shard) {
+/**
+ * Writes orders' events with nothing hidden.
+ *
+ * @param reader the firm whose sides of trades are written, or {@link #CLEARING} for both sides
+ */
+public record ClearingEvents(JsonOut out, Catalogue firms, Instrument instrument, int shard, int reader) {
+    public static final int CLEARING = -1;
+
     /** Adds the reader's current event to an array. */
     public void add(GroupReader group) {
         switch (group.event.kind) {
@@ -40,11 +46,13 @@ public record ClearingEvents(JsonOut out, Catalogue firms, Instrument instrument
                 .decimal("quantity", instrument.lot(), event.fill.quantity)
                 .name("taker_side", event.stepKind == StepKind.UNCROSS ? null : event.result.side);
         OwnFill taker = event.owner == EventReader.NO_OWNER ? group.taker() : group.owner();
-        party(taker);
-        takersQuantities(taker, event).end();
+        if (beginParty(taker)) {
+            takersQuantities(taker, event).end();
+        }
         OwnFill maker = group.maker();
-        party(maker);
-        openQuantities(maker.openQuantity, event.fill.makerDetails).end();
+        if (beginParty(maker)) {
+            openQuantities(maker.openQuantity, event.fill.makerDetails).end();
+        }
     }
 
     private void bust(GroupReader group) {
@@ -53,8 +61,11 @@ public record ClearingEvents(JsonOut out, Catalogue firms, Instrument instrument
                 .tradeId(trade.instrument(), trade.sequence(), trade.index())
                 .decimal("price", instrument.tick(), trade.price())
                 .decimal("quantity", instrument.lot(), trade.quantity());
-        party(group.busted(Side.BUY)).end();
-        party(group.busted(Side.SELL)).end();
+        for (Side side : Side.values()) {
+            if (beginParty(group.busted(side))) {
+                out.end();
+            }
+        }
     }
 
     private void step(EventReader event) {
@@ -111,10 +122,14 @@ public record ClearingEvents(JsonOut out, Catalogue firms, Instrument instrument
         return Reports.stamp(out.object().text("type", type), event, instrument, shard);
     }
 
-    /** Leaves its object open. */
-    private JsonOut party(OwnFill own) {
+    /** Returns false, and writes nothing, if the reader may not see it. */
+    private boolean beginParty(OwnFill own) {
+        if (reader != CLEARING && reader != SessionKey.firm(own.session)) {
+            return false;
+        }
         out.object(own.side == Side.BUY ? "buyer" : "seller");
-        return owner(own.session, own.account).id("client_id", own.orderName).wide("order_id", own.orderId);
+        owner(own.session, own.account).id("client_id", own.orderName).wide("order_id", own.orderId);
+        return true;
     }
 
     private JsonOut owner(int session, int account) {

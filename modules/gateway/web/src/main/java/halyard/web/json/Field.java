@@ -52,6 +52,7 @@ public enum Field {
     VENUE_ID,
     CURSOR,
     CURSORS,
+    FROM,
     INSTRUMENTS,
     SNAPSHOT,
     STATUS,

@@ -1,0 +1,1 @@
+"""Keeps PostgreSQL tables of orders, fills and positions. See docs/firm-history.md."""

@@ -1,0 +1,62 @@
+"""Keeps a firm's orders, fills and positions in PostgreSQL, or all firms'. The key is in HALYARD_KEY."""
+
+import argparse
+import gc
+import http.client
+import itertools
+import logging
+import os
+import ssl
+import sys
+import time
+import zoneinfo
+
+import psycopg
+
+from ..websocket import Endpoint
+from .follower import Follower
+from .store import Store, await_lock, connect, log
+
+_RETRY_S = 0.2
+
+
+def _run() -> None:
+    parser = argparse.ArgumentParser(prog="halyard-loader", description=__doc__)
+    parser.add_argument("gateways", nargs="+", metavar="URL", help="one in each site, nearest first")
+    parser.add_argument("--database", required=True, help="a connection string, such as dbname=acme")
+    parser.add_argument("--ca-file", help="the venue's ca.pem")
+    parser.add_argument("--from", dest="start", metavar="TIME", help="where a new database starts: now, or a time")
+    parser.add_argument("--time-zone", help="where a new database's days begin, such as Europe/London (default: UTC)")
+    parser.add_argument("--only-trades", action="store_true", help="with a clearing key, leave the orders out")
+    arguments = parser.parse_args()
+    key = os.environ.get("HALYARD_KEY", "").strip() or parser.error("put a key in HALYARD_KEY")
+    if arguments.time_zone not in (None, *zoneinfo.available_timezones()):
+        parser.error(f"there is no time zone {arguments.time_zone}")
+    for gateway in arguments.gateways:
+        Endpoint.parse(gateway)
+    tls = ssl.create_default_context(cafile=arguments.ca_file)
+    with connect(arguments.database) as database:
+        log.info("waiting until no other loader runs")
+        await_lock(database)
+        follower = Follower(Store(database, arguments.time_zone), key, tls, arguments.start, arguments.only_trades)
+        for gateway in itertools.cycle(arguments.gateways):
+            try:
+                log.info("leaving %s: %s", gateway, follower.follow(gateway))
+            except (OSError, http.client.HTTPException) as problem:
+                log.info("leaving %s: %s", gateway, problem)
+            time.sleep(_RETRY_S)
+
+
+def main() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", stream=sys.stdout)
+    gc.set_threshold(200_000)  # Waiting rows are many, and form no cycles.
+    try:
+        _run()
+    except (psycopg.Error, OSError, ValueError) as problem:
+        sys.exit(f"halyard-loader: {problem}")
+    except KeyboardInterrupt:
+        sys.exit(130)
+
+
+if __name__ == "__main__":
+    main()
