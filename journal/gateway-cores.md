@@ -65,3 +65,32 @@ Ratios to 0.4.0 by [`halyard costs`](costs.md), from one run each on a busy mach
 The last row flatters one core, since this method has no system calls, and those are most of a crowd's cost.
 
 With resting links, an idle thread of a gateway woke 100 to 140 times a second and took 0.6 to 0.8% of a core, and one of a feed node about 190 times and 1.2%. That is from `schedstat`, in one run at 20,000 actions a second on a busy machine.
+
+## In a cluster
+
+A spike of 400,000/s from `halyard load`, on a new default venue and a 32-vCPU machine that ran nothing else. Times are in ms, for the worse near site. A *slice* is the median of the p99s of each 100 ms.
+
+| | p50 | p99 | slice | cores of idle threads and feed nodes | cores that the host withheld |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0, first loads | 4.9, 4.1, 3.8 | 76, 23, 13 | 9.6, 6.0, 5.8 | 0.6 | 1.3, 0, 0 |
+| before links rested, alternately with those | 4.7, 4.5, 4.8 | 22, 21, 26 | 8.8, 7.6, 8.2 | 1.9 | 0.1, 0, 0.2 |
+| with resting links, a first load | 4.1 | 29 | 7.0 | 0.6 | 0.6 |
+| the next load, with a beat of 100 µs for all | 3.9 | 9.4 | 7.6 | 0.6 | 0.5 |
+| 0.4.0, a second load, in that series | 4.0 | 10.2 | 7.4 | 0.6 | 0.1 |
+
+In the other twelve loads of the second series the host withheld 6 to 16 cores, and both releases had medians of 10 to 110 ms. So one calm run says that resting undid the loss.
+
+**Half the cost of an action has bought no latency yet.** The near gateways' order cores still take 3.9 cores, or 3.5 with the beat, since they poll. So do the sequencers (3.5) and the relay (2). The generator takes 4.5 and West 3.2, so 22 of the 32 are busy.
+
+### Plans of cores
+
+On the venues of the second row, later loads ran with threads placed from outside. Each figure is one of three runs.
+
+| plan | p50 | p99 |
+| --- | --- | --- |
+| none, on the fourth load | 4.8, 4.5, 4.3 | 11.4, 9.4, 9.1 |
+| an ack's threads share 20 cores, which the others keep off | 4.4, 4.3, 4.3 | 9.5, 9.2, 8.1 |
+| sequencers, gateways and relay pinned; matchers and senders on the rest of 22 | 4.2, 4.0, 4.2 | 11.3, 7.7, 8.6 |
+| every busy thread of an ack's pinned | 3.9, 4.1, 3.8 | 20, 46, 15 |
+
+No plan gains as much as a venue's not being new does. The last leaves the others about seven cores, and they starve. So the next steps are the first load's tail, and fewer busy cores, before any plan.
