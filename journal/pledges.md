@@ -25,7 +25,7 @@ That word alone would halt the shard when Z dies as A returns. So a pledge has a
 | Z takes a pledge only with the journal and the promise that R had when it was bound, and only from a link on which R has heard it. It holds it in its process alone. | `aHolderHasTheJournal`, `aHolderHasThePromises`, `noStragglingOffer` | check-journal, check-promise, take-once |
 | The witness keeps the pledge. | `aPledgeOutlastsItsProcess` | in-witness |
 | A keeper rules once: *broken* frees R, and *sealed* lets a later life heal. A soft pledge heals only once it is sealed. | `aSoftPledgeNeedsItsSeal`, `aKeeperRulesOnce`, `onlyItsOwnKeeperRules`, `aKeeperBreaksAPledge` | need-keeper, keeper-fence, same-keeper, break |
-| A keeper seals nothing for a replica that knows of fewer overrides or tenancies than it does. | `noSealAfterAForgottenReplacement`, `noSealAfterAForgottenOverride` | credentials |
+| A keeper seals nothing for a replica that knows of fewer overrides or tenancies than it does, and nothing old once it has stood still. | `noSealAfterAForgottenReplacement`, `noSealAfterAForgottenOverride`, `aKeeperThatStoodStillSealsNothing` | credentials |
 | A healed life is bound until Z lets go. One that recovers from both peers has the pledge ended first. | `aHealedLifeIsBound`, `noLifeCountsWhileItsPledgeIsHeld` | born-pledged |
 | An election by all three counts only votes that still stand after the last has come. | `threeVotesAreRecounted` | fresh-vote |
 | A former tenant is neither heard nor sent to, and no pledge heals a new one. | `formerTenantIsNotHeard`, `formerTenantsLinkEndsAtOnce`, `noPledgeHealsANewTenant` | fence, fence-sends |
@@ -61,10 +61,10 @@ The design's model had been changed after a search with two epochs failed, and t
 | `firm=1 faults=1 late=1 entries=2` | 32,310,858 |
 | `firm=1 faults=2 moves=1` | 18,195,105 |
 | `firm=1 faults=3 moves=1 epochs=0` | 58,697,162 |
-TENANT_ROW
-Larger searches ran out of memory.
 
-Eleven of its twelve broken variants fail, in 8 to 12 steps. `without=recount` needs three faults, and that search ran out of 15 GB. `aVoteThatItsReplicaHasForgottenElectsNobody` plays it on the real code.
+Larger searches ran out of memory. Among them is the one with a new tenant, two faults and two entries, so only stories and seeds check the keeper's memory of tenants.
+
+With `firm=1`, ten of its broken variants fail, in 8 to 12 steps. `without=recount` needs three faults, and that search ran out of 15 GB. `aVoteThatItsReplicaHasForgottenElectsNobody` plays it on the real code.
 At first every variant passed: a function called `bind` had lost to `std::bind`, so no pledge was ever given. Without the broken variants the model would have proved nothing.
 
 ## The grid
@@ -137,5 +137,5 @@ With the calls to `Pledges` taken out as the baseline, one run of `halyard costs
 - A pledge comes 1 s after A falls silent. A restart before that halts, as does one within a round trip of the last healing.
 - A restart that takes the keeper too halts. So does one of Z's process while R is down, or of R while Z still lacks its older events.
 - If Z is lost and A returns, the shard halts where it used to go on in two cases: R's process and its keeper have both restarted, or the keeper went down within a second of Z and stays down. Any engine in Z's seat ends that.
-- **A keeper can be outdated too.** It must run on, and hear neither from its own site's replica nor from its venue file, from the replacement or override until R's rollback. With the former holder still running, and R reaching only those two, acks are lost. To end that, an override would have to wait for every gateway of the site, even a dead one.
+- [A keeper that is outdated too](bugs/outdated-keeper-seals-a-pledge.md) can still let a former holder lose acks.
 - A healed replica has forgotten A's life, so it can't confirm A's witness. If A's process has restarted too, A needs Z.

@@ -50,6 +50,7 @@ final class PledgeKeeper implements Duty {
     private final AskKeeperDecoder question = new AskKeeperDecoder();
     private final KeeperRulingEncoder answer = new KeeperRulingEncoder();
     private long nonce;
+    private long ranNs;
 
     PledgeKeeper(VenueWatch file, Site site, String name, Address ownAddress, Loop loop) {
         this.file = file;
@@ -60,22 +61,30 @@ final class PledgeKeeper implements Duty {
         post = name + " " + ownAddress;
         timeoutNs = venue.tuning().takeoverTimeoutNs();
         nonce = loop.random().nextLong() | 1;
+        ranNs = loop.nanoTime();
         lines = IntStream.range(0, venue.shardCount()).mapToObj(Line::new).toList();
     }
 
     @Override
     public long work(long nowNs) {
+        beginAgainIfUnsure(nowNs);
         for (int i = 0; i < lines.size(); i++) {
             lines.get(i).work(nowNs);
         }
         return nowNs + 2 * timeoutNs;
     }
 
-    private Ruling rule(long keeper, long pledge, Ruling wanted) {
-        if (rulings.size() == MAX_RULINGS) {
+    /** A process that stood still may have missed an override. To forget is always safe. */
+    private void beginAgainIfUnsure(long nowNs) {
+        if (nowNs - ranNs > 8 * timeoutNs || rulings.size() == MAX_RULINGS) {
             rulings.clear();
             nonce = loop.random().nextLong() | 1;
         }
+        ranNs = nowNs;
+    }
+
+    private Ruling rule(long keeper, long pledge, Ruling wanted) {
+        beginAgainIfUnsure(loop.nanoTime());
         if (keeper != nonce || wanted == Ruling.NONE) {
             return Ruling.NONE;
         }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each story would lose an ack without one rule of pledges. The shard waits instead, and goes on when all three are back. */
 final class PledgeSafetyTest extends PledgeScenario {
@@ -256,9 +258,13 @@ final class PledgeSafetyTest extends PledgeScenario {
         assertWestGetsNothingFromTheOldNorth();
     }
 
-    @Test
-    void norDoesOneThatAnOperatorLeftOut() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatAnOperatorLeftOut(boolean isKeeperFrozenToo) {
         rebootWestWithoutItsHolder();
+        if (isKeeperFrozenToo) {
+            venue.gateway(Site.WEST).loop().pause();
+        }
         leaveOnly(south, west);
         world.runFor(SECOND);
         assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
@@ -266,6 +272,9 @@ final class PledgeSafetyTest extends PledgeScenario {
         trade(south, 3);
         west.losePower();
         FakeDisk latest = west.disk.copy();
+        world.runFor(2 * SECOND);
+        network.resetLinksOf(venue.gateway(Site.WEST).loop()); // A frozen one never reads what West told it.
+        venue.gateway(Site.WEST).loop().resume();
 
         assertWestGetsNothingFromTheOldNorth();
         north.tamper(FakeDisk::wipe);
