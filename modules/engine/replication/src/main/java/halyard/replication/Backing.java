@@ -83,30 +83,28 @@ final class Backing {
         Peer lastSource = checkpointSource;
         checkpointSource = null;
         Peer other = peers[0] == primary ? peers[1] : peers[0];
-        boolean detours = primary != null && detour.isTaken(primary, other, nowNs);
-        boolean audible = primary != null && !detours && self.silenceNs(nowNs) < timeouts.takeoverNs();
+        Peer slow = primary != null && detour.isTaken(primary, other, nowNs) ? primary : null;
+        boolean audible = primary != null && slow == null && self.silenceNs(nowNs) < timeouts.takeoverNs();
         if (primary != null && audible && primary.said.journalStart() <= neededFrom(primary)) {
             intake.want(Stream.LEAD, primary);
             return;
         }
         Peer current = null;
         for (Peer peer : peers) {
-            if (!peer.heardWithin(nowNs, timeouts.takeoverNs())
-                    || !self.sharesIncarnationWith(peer)
-                    || (detours && peer == primary)) {
+            if (!peer.heardWithin(nowNs, timeouts.takeoverNs()) || !self.sharesIncarnationWith(peer)) {
                 continue;
             }
             if (peer.said.journalStart() > journal.knownFinal()) {
                 boolean isBetter = checkpointSource == null
-                        || doubtsAbout(peer) < doubtsAbout(checkpointSource) + (peer == lastSource ? 1 : 0);
+                        || doubtsAbout(peer, slow) < doubtsAbout(checkpointSource, slow) + (peer == lastSource ? 1 : 0);
                 if (isBetter && !isStillContested(peer, nowNs)) {
                     checkpointSource = peer;
                 }
-            } else if (peer.said.knownFinal() > journal.knownFinal()) {
+            } else if (peer != slow && peer.said.knownFinal() > journal.knownFinal()) {
                 checkpointSource = null;
                 intake.want(Stream.FINAL, peer);
                 return;
-            } else if (intake.wantedFrom(peer) == Stream.FINAL) {
+            } else if (peer != slow && intake.wantedFrom(peer) == Stream.FINAL) {
                 current = peer;
             }
         }
@@ -159,9 +157,10 @@ final class Backing {
         return source.isDisputed() && (objects || !other.heardWithin(nowNs, timeouts.takeoverNs()));
     }
 
-    /** One that is still fetching its own older events could not pass them on. */
-    private int doubtsAbout(Peer source) {
-        return (source.followsOnly() ? 2 : 0) + (source.site == passedOver ? 1 : 0);
+    /** One that is still fetching its own older events could not pass them on. A slow link beats a stuck disk. */
+    private int doubtsAbout(Peer source, @Nullable Peer slow) {
+        boolean mayFail = source.site == passedOver || (slow != null && !source.isFit());
+        return (source.followsOnly() ? 4 : 0) + (mayFail ? 2 : 0) + (source == slow ? 1 : 0);
     }
 
     private long neededFrom(Peer primary) {

@@ -38,7 +38,7 @@ final class Detour {
             judgeAtNs = NEVER;
             return false;
         }
-        if (!canFeed(other, nowNs) || (taken && deliversFirst(primary, other))) {
+        if (!canFeed(other, nowNs) || (taken && (deliversFirst(primary, other) || runsAhead(primary)))) {
             taken = false;
             judgeAtNs = NEVER;
         } else if (!taken && keepsGrowing(gap, nowNs)) {
@@ -60,6 +60,11 @@ final class Detour {
     private boolean deliversFirst(Peer primary, Peer other) {
         long end = primary.said.journalEnd();
         return end >= other.said.knownFinal() && Math.max(journal.end(), primary.sentUpTo) >= end;
+    }
+
+    /** The primary sends only what there is room for. So far behind, its news would never be reached if the other stalled. */
+    private boolean runsAhead(Peer primary) {
+        return primary.sentUpTo - journal.end() > self.farBehindBytes;
     }
 
     /** A replica that is catching up closes the gap, and one whose own disk is the cause has little room. */

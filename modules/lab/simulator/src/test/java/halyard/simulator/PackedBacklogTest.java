@@ -8,9 +8,12 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** South has been away for long, and West has kept and packed what it lacks. */
@@ -18,10 +21,13 @@ final class PackedBacklogTest extends Scenario {
     private static final String COPY = "copies a checkpoint";
 
     private FakeDisk southsOldDisk = world.newDisk();
+    private final List<SavedFolder> oldBackups = new ArrayList<>();
 
     @BeforeEach
     void leaveSouthBehind() {
         southsOldDisk = south.disk.copy();
+        world.runFor(SECOND);
+        venue.replicas.forEach(replica -> oldBackups.add(SavedFolder.of(replica)));
         trade(north, 5);
         isolate(south);
         longestPauseWhileTrading(north, 4 * SECOND);
@@ -128,8 +134,7 @@ final class PackedBacklogTest extends Scenario {
         loseNorthAndSouthsDisk(isEmpty);
         assertNoAckFor(send(west, 1), 3 * SECOND);
 
-        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
-        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+        resumeWithout(north, south, west);
 
         awaitAnAck(5 * SECOND);
         restartWith(north, FakeDisk::wipe);
@@ -147,6 +152,91 @@ final class PackedBacklogTest extends Scenario {
         runUntil("the recovery", 5 * SECOND, south::isServing);
         assertThat(south.replica().position()).isGreaterThanOrEqualTo(acked);
         restartWith(north, FakeDisk::wipe);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SOUTH", "WEST"})
+    void southIsRestoredFromAnOldBackupAndFilledAfterAResume(Site savedIn) {
+        long acked = venue.ackedThrough(1);
+        venue.acceptLoss();
+        oldBackups.get(savedIn.ordinal()).restoreTo(south);
+        loseNorthAsSouthReturns();
+        assertNoAckFor(send(west, 1), 3 * SECOND);
+
+        resumeWithout(north, south, west);
+
+        awaitAnAck(5 * SECOND);
+        runUntil("all that was acked", 5 * SECOND, () -> south.replica().position() > acked);
+        restartWith(north, FakeDisk::wipe);
+    }
+
+    @Test
+    void westIsRestoredFromABackupAndStillFillsSouth() {
+        world.runFor(SECOND);
+        SavedFolder.of(west).restoreTo(west);
+        runUntil("West's recovery", 5 * SECOND, west::isServing);
+        world.runFor(SECOND); // Until then only North could free it of the pledge that healed it.
+
+        loseNorthAsSouthReturns();
+
+        awaitAnAck(5 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatWestHasPackedReachesNobodyOnceAnOverrideHasLeftItOut(boolean resumes) {
+        venue.acceptLoss();
+        venue.clients.forEach(SimulatedClient::leave);
+        isolate(west);
+        oldBackups.get(Site.NORTH.ordinal()).restoreTo(north);
+        join(north, south);
+        world.runFor(3 * SECOND);
+        for (SimulatedReplica told : List.of(north, south)) {
+            assertThat(resumes ? Operator.resume(venue, told, Site.WEST) : Operator.recover(venue, told, Site.WEST))
+                    .isEmpty();
+        }
+        runUntil("the new era", 5 * SECOND, () -> north.isServing() && south.isServing());
+        world.runFor(SECOND);
+        long end = journal(south).end();
+        assertThat(end).isLessThan(journal(west).knownFinal());
+
+        west.expectAlarm();
+        loseNorthAsSouthReturns();
+        world.runFor(3 * SECOND);
+
+        assertThat(west.isIn(Phase.DIVERGED)).isTrue();
+        assertThat(journal(south).end()).isEqualTo(end);
+        restartWith(west, FakeDisk::wipe);
+    }
+
+    @Test
+    void aStartRecordThatWestLosesWasNeverPacked() {
+        // West packs up to its start record, and is cut off before South has that.
+        isolate(north);
+        slowSyncs(south, 20 * MS);
+        join(south, west);
+        runUntil("most of the fill", 3 * SECOND, () -> journal(west).knownFinal() - journal(south).end() < 40_000);
+        runUntil("West's epoch", SECOND, () -> Site.owning(journal(west).lastEpoch()) == Site.WEST);
+        int lostEpoch = journal(west).lastEpoch();
+        isolate(west);
+        // North writes another in its place, on South's vote, and West takes that.
+        north.loop().setWorkerLatency("checkpoint", 3 * SECOND, 3 * SECOND);
+        join(north, south);
+        runUntilLogged(north, "leads epoch");
+        isolate(south);
+        join(north, west);
+        runUntil("North's start record", 5 * SECOND, () -> journal(west).lastEpoch() > lostEpoch);
+        longestPauseWhileTrading(north, 500 * MS);
+        assertThat(journal(south).lastEpoch()).isLessThan(lostEpoch);
+
+        loseNorthAsSouthReturns();
+
+        awaitAnAck(5 * SECOND);
+    }
+
+    private void resumeWithout(SimulatedReplica missing, SimulatedReplica one, SimulatedReplica other) {
+        assertThat(Operator.resume(venue, one, missing.site)).isEmpty();
+        assertThat(Operator.resume(venue, other, missing.site)).isEmpty();
     }
 
     private void loseNorthAndSouthsDisk(boolean isEmpty) {

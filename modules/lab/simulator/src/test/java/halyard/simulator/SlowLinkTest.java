@@ -5,10 +5,15 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Action;
+import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The link from North to South is too slow for the journal, but not dead. */
@@ -144,6 +149,65 @@ final class SlowLinkTest extends Scenario {
 
         assertThat(longestPauseWhileTrading(north, 8 * SECOND)).isLessThan(200 * MS);
         assertThat(lackedBy(south)).isLessThan(LEVEL);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SOUTH", "WEST"})
+    void eitherEndIsRestoredFromWestsBackup(Site site) {
+        world.runFor(SECOND);
+        var saved = SavedFolder.of(west);
+        takeTheDetour();
+
+        saved.restoreTo(venue.replica(site, 0));
+
+        longestPauseWhileTrading(north, 6 * SECOND);
+        assertThat(longestPauseWhileTrading(north, 2 * SECOND)).isLessThan(200 * MS);
+        assertThat(lackedBy(south)).isLessThan(LEVEL);
+    }
+
+    @Test
+    void aNeededCheckpointComesFromNorthIfWestGivesNone() {
+        takeTheDetour();
+        slowSyncs(south, 3 * SECOND);
+        longestPauseWhileTrading(north, SECOND);
+        west.loop().setWorkerLatency("checkpoint", 15 * SECOND, 15 * SECOND);
+        longestPauseWhileTrading(north, 2 * SECOND);
+        assertThat(timesLogged("copies a checkpoint from west")).isOne();
+        assertThat(journal(north).start()).isGreaterThan(journal(south).end());
+        slowSyncs(west, 15 * SECOND);
+        slowSyncs(south, MS);
+        network.heal();
+        Action order = send(north, 1).get(0);
+
+        runUntil("the ack", 6 * SECOND, () -> venue.ackOf(order) != null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NORTH, true", "NORTH, false", "WEST, true", "WEST, false"})
+    void anOverrideLeavesOutThePrimaryOrTheFeeder(Site missing, boolean resumes) {
+        takeTheDetour();
+        SimulatedReplica lost = venue.replica(missing, 0);
+        SimulatedReplica other = lost == north ? west : north;
+        long acked = venue.ackedThrough(1);
+        venue.acceptLoss(); // The ledger can't follow an override.
+        venue.losePower(missing);
+        isolate(lost);
+        restart(other); // South runs on, with its detour.
+        world.runFor(2 * SECOND);
+
+        for (SimulatedReplica told : List.of(south, other)) {
+            assertThat(resumes ? Operator.resume(venue, told, missing) : Operator.recover(venue, told, missing))
+                    .isEmpty();
+        }
+
+        runUntil("the new era", 5 * SECOND, () -> Era.of(south.replica().epoch()) == 1 && south.isServing());
+        runUntil("all that was acked", SECOND, () -> south.replica().position() >= acked);
+        if (resumes) {
+            assertThat(Era.of(trade(other, 3).epoch())).isOne();
+        } else {
+            venue.clients.forEach(SimulatedClient::leave); // That era takes none of their orders.
+        }
+        restartWith(lost, FakeDisk::wipe);
     }
 
     private void takeTheDetour() {
