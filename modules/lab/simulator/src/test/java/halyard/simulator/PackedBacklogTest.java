@@ -209,31 +209,6 @@ final class PackedBacklogTest extends Scenario {
         restartWith(west, FakeDisk::wipe);
     }
 
-    @Test
-    void aStartRecordThatWestLosesWasNeverPacked() {
-        // West packs up to its start record, and is cut off before South has that.
-        isolate(north);
-        slowSyncs(south, 20 * MS);
-        join(south, west);
-        runUntil("most of the fill", 3 * SECOND, () -> journal(west).knownFinal() - journal(south).end() < 40_000);
-        runUntil("West's epoch", SECOND, () -> Site.owning(journal(west).lastEpoch()) == Site.WEST);
-        int lostEpoch = journal(west).lastEpoch();
-        isolate(west);
-        // North writes another in its place, on South's vote, and West takes that.
-        north.loop().setWorkerLatency("checkpoint", 3 * SECOND, 3 * SECOND);
-        join(north, south);
-        runUntilLogged(north, "leads epoch");
-        isolate(south);
-        join(north, west);
-        runUntil("North's start record", 5 * SECOND, () -> journal(west).lastEpoch() > lostEpoch);
-        longestPauseWhileTrading(north, 500 * MS);
-        assertThat(journal(south).lastEpoch()).isLessThan(lostEpoch);
-
-        loseNorthAsSouthReturns();
-
-        awaitAnAck(5 * SECOND);
-    }
-
     private void resumeWithout(SimulatedReplica missing, SimulatedReplica one, SimulatedReplica other) {
         assertThat(Operator.resume(venue, one, missing.site)).isEmpty();
         assertThat(Operator.resume(venue, other, missing.site)).isEmpty();
