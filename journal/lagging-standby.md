@@ -17,13 +17,13 @@ An entry takes 36 bytes, or 21 packed. The floor is about 0.35 s of round trips,
 | More room | `LaneOrder` | Parcels may run past the journal's memory, and wait packed. Statuses say both what has arrived and what has been taken, or a slow disk would look like a stalled lane. |
 | Long writes | `SegmentWriter` | A backlog is synced 4 MB at a time, not 512 KB. |
 | Keep more | `ShardReplica` | West keeps up to 16 GB of journal for an absent peer, and at most a quarter of its spare disk. It offers what lies past 512 MB only when acks wait for that peer. Any other is whole sooner by a checkpoint, since it need not match what it missed. |
-| Detour | `Detour` | A backup that is 1 MB behind the other, loses ground twice in a row and has room in its journal takes final batches from that one. It still takes the primary's when they come first, and that ends the detour. Meanwhile it is no successor. |
+| Detour | `Detour` | A backup that is 1 MB behind the other, loses ground twice in a row and has room in its journal takes final batches from that one. It still takes the primary's when they come first, and that ends the detour. So do batches from the primary that run 8 MB ahead of its journal. Meanwhile it is no successor. |
 
 Finality is untouched, and South checks each batch's chained checksum as before. With no peer behind, all this costs a few comparisons a turn.
 
 ## The grid
 
-Tests are in `PackedBacklogTest` for the fill and `SlowLinkTest` for the detour. Each story ends with the check of all promises, except those with an override.
+Tests are in `PackedBacklogTest` for the fill and in `SlowLinkTest` and `LongDetourTest` for the detour. Each story ends with the check of all promises, except those with an override.
 
 | with | what must hold | the fill | the detour |
 | --- | --- | --- | --- |
@@ -31,11 +31,13 @@ Tests are in `PackedBacklogTest` for the fill and `SlowLinkTest` for the detour.
 | a handover | It is refused until South keeps up by itself. | `aHandoverWaitsUntilSouthIsFull` | `theShardIsNotHandedOverTheSlowLink` |
 | a restart | Either end goes on from its disk. | `eitherEndRestartsDuringTheFill` | `southRestartsOnADisk…` |
 | an old or empty disk | It counts no sooner than before. | `southReturnsOnAnEmptyOrOldDisk…` | `southRestartsOnADisk…` |
-| a slow or filling disk | No link breaks, and the kept journal goes before the disk is low. | `aSlowDiskInSouth…`, `aFillingDisk…` | `aSlowDiskIsNoReasonForIt` |
-| a checkpoint copy | It is used while no ack waits, and overtaken when one does. | `whileAcksDoNotWait…`, `northsLossDuringThatCopy…` | `southRestartsOnADisk…` |
-| `resume`, `recover` | South gets all that was acked. | `southReturnsOnAnEmptyOrOldDisk…`, `aRecoveryBrings…` | Seeds only: both need the primary gone, which ends a detour. |
-| a backup | Nothing new is stored, and a restored folder is an old disk. | No story of its own. | The same. |
+| a slow or filling disk | No link breaks, and the kept journal goes before the disk is low. | `aSlowDiskInSouth…`, `aFillingDisk…` | `aSlowDiskIsNoReasonForIt`, `acksResumeByTheMendedLink…` |
+| a checkpoint copy | It is used while no ack waits, and overtaken when one does. | `whileAcksDoNotWait…`, `northsLossDuringThatCopy…` | `southRestartsOnADisk…`, `aNeededCheckpointComesFromNorth…` |
+| `resume`, `recover` | South gets all that was acked, and nothing from a site that was left out. | `southReturnsOnAnEmptyOrOldDisk…`, `aRecoveryBrings…`, `whatWestHasPacked…` | `anOverrideLeavesOut…` |
+| a backup | Nothing new is stored, and a restored folder is an old disk. | `southIsRestored…`, `westIsRestored…` | `eitherEndIsRestored…` |
 | TLS | Lanes are members' connections. | `halyard scenario lagging-standby` | `halyard scenario slow-link` |
+
+An override drops nothing that was packed. If West takes part, its final batches stand. If it is left out, it stops at the first status of the new era.
 
 A quarter of the simulator's seeds narrow an engine's links to some site, and `halyard chaos` narrows the near link.
 
@@ -66,7 +68,9 @@ Behind a narrow link there, South lacked 410 KB and acks stopped for 1,284 ms. W
 
 - **That the sender was the whole problem.** With it mended, 2 million entries still missed the target. The receiver's disk was next, and then its unpacking.
 - **A higher level for what is packed ahead.** It saves 5% of the bytes. We dropped it on the guess that it unpacks more slowly, which matters more on a fast link.
-- **Ending a detour when the journal holds all that the primary announced.** A backup without the epoch's start record drops the primary's batches, and can never join that stream again under load. It now goes by what the primary has sent. No story fails without that.
+- **Ending a detour when the journal holds all that the primary announced.** A backup without the epoch's start record drops the primary's batches, and can never join that stream again under load. It now goes by what the primary has sent. `DetourTest` holds that rule, since the simulator's small journal makes the primary run ahead first.
+- **That the primary would always get to its end.** It sends only what there is room for. So a backup that was over 32 MB behind, and lacked the start record, stayed on its detour though the link had mended. If West's disk hung then, acks stopped for as long as it did. Now the detour ends when the primary runs ahead.
+- **Taking a detour's checkpoint only from the other backup.** The same hung disk stopped acks that way too. The primary is now the second choice.
 - **One growth of the gap.** A cold process took the detour after one stall of its own. With two it still happens, in two of six runs with no slow link. It costs traffic, and ends by itself.
 - **Believing a slow link's statuses.** They were seconds old, and promised batches that North had dropped, so South waited for ever. A detour now takes a checkpoint too.
 - **The prototype's rule,** which compared the two peers' statuses. A slow link with a short queue delivers fresh statuses and few batches.
@@ -75,6 +79,10 @@ Behind a narrow link there, South lacked 410 KB and acks stopped for 1,284 ms. W
 
 One run of the first version ended with 10,550 actions unanswered for 30 s, after North had returned and got its shards back. `check` found nothing wrong in its sample, and its logs were not kept.
 Two backups that each took the detour by the other could have done that, and now can't, but that cause is a guess. It did not recur in four later runs of that size.
+The two stalls above were found by reading for other causes. Both need a feeder that is stuck, so they don't explain it either.
+
+We also played that story in the simulator, with the journal's sizes cut to 1/512 and to 1/128, and South eleven memories behind. The seeds varied North's time away, the windows, and a slow or narrowly linked return. In 36 seeds at each size every action was answered, and the check passed. Few of them took a detour.
+A first try at 1/128 did leave actions open for 24 s. It had offered half as much again as the scaled shard admits, and 39,000 rejected orders were being retried while the shard went on.
 
 `halyard chaos --only slow-link` broke promise 5 once, with 42 answers after about 2 s, while its load ran 1.2 s late on eight starved cores. The same seed passed with all cores. We didn't rule the link out.
 
@@ -89,4 +97,6 @@ All sites share one fast disk, and only the hot shard was behind. If all four ar
 - **The time still grows with the backlog,** by about 55 ms a million entries here, since [a journal with a hole is no copy](bugs/known-27-standby-far-behind.md#a-journal-with-a-hole-built-and-not-kept). If West restarts, it offers only the journal since its checkpoint.
 - **A slow link still costs rejects,** 8 and 26% in two runs, since gateways' orders cross it too, beside batches that the primary goes on sending.
 - A vote waits until the voter's journal is synced. So if parcels reach a slow disk before its promise is stored, West leads only once the fill has ended.
+- When a detour ends with no batch on its way, the primary sends the dropped ones again only after 0.6 s.
+- West goes on keeping and packing journal for a site that an override left out, within the same limits, until that site returns.
 - A backup that knows that it needs a checkpoint asks the nearest peer, even over a slow link.

@@ -38,7 +38,9 @@ final class Standings {
         var journal = new Journal(loop, disk, new CommitLog(disk, settings, 1), settings, identity, Anchor.ORIGIN);
         var tenancies = new Tenancies(venue, site, 0, journal.state(), loop);
         Geography geography = venue.geography();
-        Peer[] peers = {new Peer(geography.nearestTo(site), geography), new Peer(geography.furthestFrom(site), geography)};
+        Peer[] peers = {
+            new Peer(geography.nearestTo(site), geography), new Peer(geography.furthestFrom(site), geography)
+        };
         return new Standing(site, geography.isFar(site), 1, journal, tenancies, TIMEOUTS, new AgreedClock(loop, peers));
     }
 
