@@ -4,6 +4,7 @@ import static halyard.gateway.TestVenue.amend;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.gateway.session.GatewayCore;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -38,6 +39,45 @@ class LaggingSourceTest {
         venue.run(1000);
         assertThat(core.directory.knowsAllListings()).isTrue();
         assertThat(core.instruments().all()).hasSize(5);
+    }
+
+    @Test
+    @KnownBug("new-listing-called-invalid")
+    void anInstrumentThatWasJustListedIsNotCalledUnknown() {
+        RawClient client = venue.logOn(1);
+        venue.shard.in(Site.WEST).stalled = true;
+        var listing = new Setting.Listing(5, "E", "1", "1");
+        venue.shard.books.rules().apply(listing);
+        venue.shard.set(listing);
+        Action order = sell("a", 1, 100);
+        order.instrument = 5;
+        order.session = SessionKey.of(1, 2);
+        venue.shard.sequence(order);
+
+        client.send(client.statusRequest(order.account, 5, "a"));
+        Action cancel = TestVenue.cancel("c", order);
+        cancel.instrument = 5;
+        client.submit(cancel);
+        catchUpSoon();
+
+        assertThat(client.answers).hasSize(2).noneMatch(answer -> answer.startsWith("invalid"));
+    }
+
+    @Test
+    @KnownBug("new-listing-called-invalid")
+    void anAccountThatWasJustGrantedIsNotCalledAnothers() {
+        RawClient client = venue.logOn(TestVenue.OTHER_KEY, 1);
+        venue.shard.in(Site.WEST).stalled = true;
+        grant(new Setting.Accounts(2, "second", TestVenue.OTHER_ACCOUNT, 250));
+        Action order = sell("a", 1, 100);
+        order.account = 240;
+        order.session = SessionKey.of(2, 2);
+        venue.shard.sequence(order);
+
+        client.send(client.statusRequest(240, order.instrument, "a"));
+        catchUpSoon();
+
+        assertThat(client.answers).isNotEmpty().noneMatch(answer -> answer.startsWith("invalid"));
     }
 
     @Test
@@ -102,6 +142,13 @@ class LaggingSourceTest {
         venue.run(100);
 
         assertThat(client.answers).singleElement().asString().startsWith("repeat r ");
+    }
+
+    private void catchUpSoon() {
+        venue.run(35);
+        venue.shard.in(Site.WEST).stalled = false;
+        venue.shard.in(Site.WEST).publishRules();
+        venue.run(200);
     }
 
     /** No replica tells of it until it is asked something. */
