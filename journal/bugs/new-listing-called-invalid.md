@@ -25,7 +25,7 @@ A mistyped name then costs a query's wait, and its answer may follow those of la
 | who denies a name | what it needs |
 | --- | --- |
 | `Permissions` | The steps above. A prototype of about 100 lines passed both tests below. Of the core, FIX and web suites it failed only `AnswersTest.badActionsAreInvalidAndNeverSent`, which expects refusals in the order of their requests. It was not simulated. |
-| `SessionFeed.problemOf` | A subscription can be refused only later, and has no reject at older clients. |
+| `SessionFeed.problemOf` | It must be able to refuse a subscription later. |
 | The web port's `Requests.instrument`, `MassQuotes` and `FillPage` | `BadRequest.tell` must be able to answer later. Viewers have no session to count the wait against. |
 | FIX's `RequestReader`, `QuoteReader`, `SecurityLists` and `SecurityStatuses` | The refusal is written from the message while it is being read. It must be set aside as a request, as `InvalidRequests` does. |
 
