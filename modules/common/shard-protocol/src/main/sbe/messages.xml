@@ -395,7 +395,7 @@
     <field name="pledge" id="2" type="int64"/>
     <field name="wanted" id="3" type="Ruling"/>
     <field name="incarnation" id="4" type="int32" description="The last forced epoch that the replica knows of."/>
-    <field name="sumOfTenancies" id="5" type="int64" description="Of the three seats, as far as it knows."/>
+    <field name="tenancies" id="5" type="BySite" description="The highest that it knows each seat to have had."/>
   </sbe:message>
   <sbe:message name="KeeperRuling" id="402">
     <field name="keeper" id="1" type="int64" description="The sender's nonce."/>

@@ -77,7 +77,9 @@ final class PageReads {
 
     private boolean mayNeedMissing(Request request) {
         Missing missing = segments.missing();
-        return request.position > 0 || request.timeMicros > 0 ? missing.length() > 0 : missing.includes(request.offset);
+        return (request.position > 0 || request.timeMicros > 0)
+                ? missing.length() > 0
+                : missing.includes(request.offset);
     }
 
     private int copyFromTail(long offset, int maxLength) {

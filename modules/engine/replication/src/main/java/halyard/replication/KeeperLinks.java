@@ -52,7 +52,7 @@ final class KeeperLinks {
     private final MessageHeaderDecoder kind = new MessageHeaderDecoder();
     private long nextQuestionNs;
     private int incarnation;
-    private long sumOfTenancies;
+    private List<Integer> tenancies = List.of(0, 0, 0);
 
     private Keeper asked = Keeper.NONE;
     private long pledge;
@@ -111,11 +111,11 @@ final class KeeperLinks {
     }
 
     /** Tells the keepers at once of an override or a new tenant, so that they seal nothing for a life that knows of neither. */
-    void describe(int itsIncarnation, List<Integer> tenancies) {
-        long sum = (long) tenancies.get(0) + tenancies.get(1) + tenancies.get(2);
-        if (itsIncarnation != incarnation || sum != sumOfTenancies) {
+    @SuppressWarnings("ReferenceEquality") // The list is replaced on every change.
+    void describe(int itsIncarnation, List<Integer> itsTenancies) {
+        if (itsIncarnation != incarnation || itsTenancies != tenancies) {
             incarnation = itsIncarnation;
-            sumOfTenancies = sum;
+            tenancies = itsTenancies;
             nextQuestionNs = 0;
         }
     }
@@ -165,7 +165,7 @@ final class KeeperLinks {
                     .pledge(pledge)
                     .wanted(wanted)
                     .incarnation(incarnation)
-                    .sumOfTenancies(sumOfTenancies);
+                    .putTenancies(tenancies.get(0), tenancies.get(1), tenancies.get(2));
             link.commit(QUESTION_LENGTH);
         }
 

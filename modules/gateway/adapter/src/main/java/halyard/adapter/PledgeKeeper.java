@@ -16,7 +16,6 @@ import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.Ruling;
 import halyard.venue.Venue;
 import halyard.venue.VenueWatch;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -97,10 +96,10 @@ final class PledgeKeeper implements Duty {
         private final long maxSilenceNs = 8 * timeoutNs;
         private final int shard;
         private final Dials dials;
+        private final int[] latestTenancies = new int[Site.COUNT];
         private @Nullable Link open;
         private long heardNs;
         private int latestIncarnation;
-        private long latestTenancies;
 
         Line(int shard) {
             this.shard = shard;
@@ -152,12 +151,14 @@ final class PledgeKeeper implements Duty {
 
         /** Notes what the question knows, too. */
         private boolean isOutdated() {
-            long inFile = Arrays.stream(Site.values())
-                    .mapToLong(seat -> file.current().tenancyOf(shard, seat))
-                    .sum();
+            boolean lacksTenant = false;
+            for (int seat = 0; seat < Site.COUNT; seat++) {
+                int inFile = file.current().tenancyOf(shard, Site.at(seat));
+                latestTenancies[seat] = Math.max(latestTenancies[seat], Math.max(inFile, question.tenancies(seat)));
+                lacksTenant |= question.tenancies(seat) < latestTenancies[seat];
+            }
             latestIncarnation = Math.max(latestIncarnation, question.incarnation());
-            latestTenancies = Math.max(latestTenancies, Math.max(inFile, question.sumOfTenancies()));
-            return question.incarnation() < latestIncarnation || question.sumOfTenancies() < latestTenancies;
+            return question.incarnation() < latestIncarnation || lacksTenant;
         }
 
         @Override

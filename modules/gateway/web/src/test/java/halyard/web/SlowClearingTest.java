@@ -57,7 +57,7 @@ class SlowClearingTest {
     void untilAnotherOfItsKindNeedsItsPlace(String path, int places, String otherKind) {
         Reader slow = fallBehindOn(path);
         List<Reader> others = IntStream.rangeClosed(0, places)
-                .mapToObj(i -> open(path + "?from=now"))
+                .mapToObj(i -> open(path.equals(CLEARING) ? path : path + "?from=now"))
                 .toList();
 
         assertThat(open(otherKind + "?from=now").status).isEqualTo("HTTP/1.1 200");

@@ -28,15 +28,19 @@ final class Seats {
     /** Starts the new tenant on empty disks. Only it has the new file. */
     void replace(Site site) {
         earlierFiles.add(venue.venue);
-        venue.venue = venue.venue.withEngines(venue.venue.engines().stream()
-                .map(node -> node.site() == site ? successorOf(node) : node)
-                .toList());
+        venue.venue = fileThatReplaces(site);
         formerTenants.addAll(venue.replicasIn(site));
         venue.venue.engines().stream()
                 .filter(node -> node.site() == site)
                 .flatMap(node -> venue.newEngine(node).replicas.stream())
                 .forEach(fresh -> venue.replicas.set(venue.replicas.indexOf(venue.replica(site, fresh.shard)), fresh));
         venue.replicasIn(site).forEach(SimulatedReplica::startIfDown);
+    }
+
+    Venue fileThatReplaces(Site site) {
+        return venue.venue.withEngines(venue.venue.engines().stream()
+                .map(node -> node.site() == site ? successorOf(node) : node)
+                .toList());
     }
 
     /** In the latest file. A node takes it at its next start. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Site;
+import halyard.venue.Venue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -244,8 +245,10 @@ final class PledgeSafetyTest extends PledgeScenario {
         assertThat(west.isPledgedTo(Site.NORTH)).isTrue();
     }
 
-    @Test
-    void aReplacedHolderHealsNoGiverThatHasForgottenTheReplacement() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplacedHolderHealsNoGiverThatHasForgottenTheReplacement(boolean hasFileOfCalledOffOne) {
+        Venue calledOff = venue.seats.fileThatReplaces(Site.SOUTH);
         rebootWestWithoutItsHolder();
         venue.seats.replace(Site.NORTH);
         SimulatedReplica tenant = venue.replica(Site.NORTH, 0);
@@ -255,7 +258,15 @@ final class PledgeSafetyTest extends PledgeScenario {
         trade(south, 3);
 
         tenant.losePower();
+        if (hasFileOfCalledOffOne) {
+            west.losePower();
+            west.engine.giveFile(calledOff);
+        }
         assertWestGetsNothingFromTheOldNorth();
+        if (hasFileOfCalledOffOne) { // Or West would go on to shut the real South out.
+            west.tamper(FakeDisk::wipe);
+            west.engine.giveFile(venue.venue);
+        }
     }
 
     @ParameterizedTest

@@ -272,6 +272,19 @@ final class PledgeTest extends PledgeScenario {
     }
 
     @Test
+    void orUntilAnOperatorResumesWithoutIt() {
+        long sequence = haltUnderSouthsPledge();
+
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+
+        SimulatedClient.Answer answer = trade(south, 1);
+        assertThat(answer.sequence()).isGreaterThan(sequence);
+        assertThat(Era.of(answer.epoch())).isOne();
+        north.tamper(FakeDisk::wipe);
+    }
+
+    @Test
     void anOverrideFreesAGiverWhoseHolderAndKeeperAreBothLost() {
         isolate(west);
         awaitPledges(north, south);

@@ -98,7 +98,7 @@ final class StartSearch extends QuietClient {
                     : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, OffsetDateTime.parse(from))
                             .plusNanos(999));
         } catch (DateTimeParseException notATime) {
-            throw new BadRequest("from must be now, or a time such as 2027-01-10T08:00:00Z; write a + as %2B");
+            throw new BadRequest("from must be now, or a time such as 2027-01-10T08:00:00Z; percent-encode a +");
         }
     }
 
