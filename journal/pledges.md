@@ -134,6 +134,7 @@ With the calls to `Pledges` taken out as the baseline, one run of `halyard costs
 
 ## What remains
 
+- If Z is lost just after a healing, before it has let go, the shard halts until an engine is in its seat.
 - A pledge comes 1 s after A falls silent. A restart before that halts, as does one within a round trip of the last healing.
 - A restart that takes the keeper too halts. So does one of Z's process while R is down, or of R while Z still lacks its older events.
 - If Z is lost and A returns, the shard halts where it used to go on in two cases: R's process and its keeper have both restarted, or the keeper went down within a second of Z and stays down. Any engine in Z's seat ends that.

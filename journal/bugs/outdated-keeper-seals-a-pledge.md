@@ -25,3 +25,15 @@ Z is the one that can't be reached. R has forgotten which gateway K is, so step 
 | Pledges expire, and an override waits that long. | Safety then rests on clocks, and a long repair no longer heals. |
 
 The manual has the left-out engine stopped before `resume`, and the new venue file given to every node before a new tenant starts. Either prevents it.
+
+## Ways to it that are closed
+
+A model tester lost acks in three nearby ways, on real processes. Its scripts now pass.
+
+| way | fix |
+| --- | --- |
+| K was paused through a `resume`. | A keeper that has stood still forgets its pledges. |
+| The same, and K then relayed acks of the new era. | The same. |
+| R started with the file of a replacement that had been called off, and K compared only the sum of the tenancies. | K compares each seat's. |
+
+A keeper could also heed the eras and tenancies that its gateway's cores hear from other sites. That would leave only one that is cut off from all three. It is not built.
