@@ -52,6 +52,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [monitoring](monitoring.md) | Metrics that cost the order path nothing, and a console that outlives a site. |
 | [inspection](inspection.md) | Reading a replica's folder from outside. |
 | [machines](machines.md) | The event filter, what separate machines showed, and what bounds the largest venue. |
+| [time-on-separate-machines](time-on-separate-machines.md) | Where an ack's time goes on separate machines, and what gives first as the load grows. |
 | [order-path](order-path.md) | A sequencer and a matcher, cheap repeats, and what bounds the path now. |
 | [crews](crews.md) | Shards that share a thread and their connections, and what is left of the tail. |
 | [engine-cost](engine-cost.md) | What an action costs the sequencer and the matcher, an order's 256 bytes, and large uncrosses. |
