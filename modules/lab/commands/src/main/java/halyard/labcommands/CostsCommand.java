@@ -5,6 +5,7 @@ import halyard.costs.Baseline;
 import halyard.costs.Build;
 import halyard.costs.Costs;
 import halyard.costs.Stage;
+import halyard.costs.TextCosts;
 import halyard.costs.Traffic;
 import halyard.flow.Profile;
 import java.io.IOException;
@@ -35,6 +36,9 @@ public final class CostsCommand implements Callable<Integer> {
             split = ",",
             description = "Some of ${COMPLETION-CANDIDATES}. Default: all")
     List<Stage> stages = new ArrayList<>();
+
+    @Option(names = "--text", description = "Gives this build's cost of an action over FIX and WebSocket instead.")
+    boolean text;
 
     @Option(names = "--flow", paramLabel = "F", description = "${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}")
     Traffic traffic = Traffic.QUOTES;
@@ -75,6 +79,10 @@ public final class CostsCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--rounds must be 1 to " + MAX_ROUNDS);
         }
         PrintWriter out = spec.commandLine().getOut();
+        if (text) {
+            TextCosts.run(measured, seed, parent, out);
+            return 0;
+        }
         Path root = Path.of(System.getProperty("halyard.root", ".")).toAbsolutePath();
         Build other = Baseline.find(baseline, root, out::println);
         out.println("Against " + baseline + ", on " + traffic + " with seed " + seed + ". Every answer is checked.");

@@ -4,6 +4,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import io.netty.channel.AbstractChannel;
@@ -25,12 +26,12 @@ import java.net.SocketAddress;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** An accepted TCP socket, whose bytes travel in the frames of a {@link FakeLink}. */
-final class FakeChannel extends AbstractChannel implements SocketChannel, LinkHandler {
+/** An accepted TCP socket, whose bytes travel in the frames of a link. */
+public final class FakeChannel extends AbstractChannel implements SocketChannel, LinkHandler {
     private static final ChannelMetadata METADATA = new ChannelMetadata(false, 16);
     private static final InetSocketAddress NOWHERE = InetSocketAddress.createUnresolved("simulated", 0);
 
-    final FakeLink link;
+    public final Link link;
 
     private final SocketChannelConfig config = new DefaultSocketChannelConfig(this, new UnopenedSocket());
     private final ByteBuf unread = Unpooled.buffer();
@@ -42,14 +43,20 @@ final class FakeChannel extends AbstractChannel implements SocketChannel, LinkHa
     private boolean awaitsRoom;
 
     FakeChannel(FakeLink link) {
+        this(link, new HeapAllocator());
+    }
+
+    public FakeChannel(Link link, ByteBufAllocator allocator) {
         super(null);
         this.link = link;
-        config.setAllocator(new HeapAllocator());
+        config.setAllocator(allocator);
     }
 
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
-        unread.writeBytes(frame.byteArray(), 0, length);
+        unread.ensureWritable(length);
+        frame.getBytes(0, unread.array(), unread.arrayOffset() + unread.writerIndex(), length);
+        unread.writerIndex(unread.writerIndex() + length);
         inputEnded |= length == 0;
     }
 
@@ -59,7 +66,7 @@ final class FakeChannel extends AbstractChannel implements SocketChannel, LinkHa
     }
 
     /** Does what a selector's event would have it do. */
-    void serve() {
+    public void serve() {
         if (open && awaitsRoom) {
             unsafe().flush();
         }
@@ -68,8 +75,12 @@ final class FakeChannel extends AbstractChannel implements SocketChannel, LinkHa
         }
     }
 
+    public boolean hasInput() {
+        return open && !inputShut && (unread.isReadable() || inputEnded);
+    }
+
     boolean isReadable() {
-        return open && !inputShut && (wantsInput || config.isAutoRead()) && (unread.isReadable() || inputEnded);
+        return hasInput() && (wantsInput || config.isAutoRead());
     }
 
     @SuppressWarnings({"deprecation", "FutureReturnValueIgnored"}) // Netty's own channels use this handle too.
@@ -110,7 +121,7 @@ final class FakeChannel extends AbstractChannel implements SocketChannel, LinkHa
         while (link.backlog() == 0 && queued.current() instanceof ByteBuf bytes) {
             int length = bytes.readableBytes();
             if (length > 0) {
-                link.claim(length).putBytes(0, bytes.nioBuffer(), length);
+                link.claim(length).putBytes(0, bytes.internalNioBuffer(bytes.readerIndex(), length), length);
                 link.commit(length);
                 link.flush();
             }

@@ -7,14 +7,10 @@ import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.ReadGate;
-import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.local.LocalIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.util.concurrent.Ticker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FakeChannelLoop extends ChannelLoop implements ForwardingLoop {
     private final FakeLoop loop;
-    private final Events events;
+    private final FakeEvents events;
     private final ArrayDeque<Runnable> unaccepted = new ArrayDeque<>();
     private final List<FakeChannel> channels = new ArrayList<>();
     private @Nullable Throwable failure;
 
     private FakeChannelLoop(FakeLoop loop) {
         this.loop = loop;
-        events = new Events(loop);
+        events = new FakeEvents(loop);
     }
 
     /** Starts one as a further thread of a process, and returns the loop under it. */
@@ -73,7 +69,7 @@ public final class FakeChannelLoop extends ChannelLoop implements ForwardingLoop
     @SuppressWarnings("FutureReturnValueIgnored") // On its own thread it is registered at once.
     protected void register(SocketChannel channel, Runnable then) {
         var moved = (FakeChannel) channel;
-        moved.link.moveTo(loop);
+        ((FakeLink) moved.link).moveTo(loop);
         events.register(moved);
         channels.remove(moved);
         channels.add(moved);
@@ -139,34 +135,5 @@ public final class FakeChannelLoop extends ChannelLoop implements ForwardingLoop
             unaccepted.remove().run();
         }
         events.runNow();
-    }
-
-    /** Netty's own tasks and timers, on the fake clock. */
-    private static final class Events extends ManualIoEventLoop {
-        Events(FakeLoop loop) {
-            super(null, Thread.currentThread(), LocalIoHandler.newFactory(), new LoopTicker(loop));
-        }
-
-        long dueNs() {
-            long deadlineNs = nextScheduledTaskDeadlineNanos();
-            return deadlineNs < 0 ? Long.MAX_VALUE : deadlineNs;
-        }
-    }
-
-    private record LoopTicker(FakeLoop loop) implements Ticker {
-        @Override
-        public long initialNanoTime() {
-            return 0;
-        }
-
-        @Override
-        public long nanoTime() {
-            return loop.nanoTime();
-        }
-
-        @Override
-        public void sleep(long delay, TimeUnit unit) {
-            throw new UnsupportedOperationException("nothing may sleep in a fake world");
-        }
     }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A loop of a {@link MemoryWorld}. It allocates nothing in a turn, and takes one only when a real loop would wake. */
 final class MemoryLoop extends ChannelLoop {
@@ -31,6 +32,7 @@ final class MemoryLoop extends ChannelLoop {
     private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
     private final ArrayDeque<Helper> dueHelpers = new ArrayDeque<>();
     private Duty duty = nowNs -> Long.MAX_VALUE;
+    private @Nullable MemorySockets sockets;
     private boolean isWoken = true;
     private long deadlineNs;
 
@@ -91,8 +93,15 @@ final class MemoryLoop extends ChannelLoop {
         for (int left = readable.size(); left > 0; left--) {
             readable.remove().deliver(this);
         }
+        if (sockets != null) {
+            sockets.read();
+        }
         runWaitingWork();
         deadlineNs = Math.min(duty.work(world.nowNs), world.nowNs + MAX_SLEEP_NS);
+        if (sockets != null) {
+            deadlineNs = Math.min(deadlineNs, sockets.endTurn(world.nowNs));
+            isWoken |= endTurn();
+        }
         flushLinks();
     }
 
@@ -166,11 +175,20 @@ final class MemoryLoop extends ChannelLoop {
 
     @Override
     public void listenForText(Address address, Consumer<SocketChannel> setUp) {
-        throw new UnsupportedOperationException("it carries only frames");
+        MemorySockets own = sockets();
+        listen(address, 0, link -> own.accept(link, channel -> watchInput(channel, world.nowNs), setUp));
     }
 
     @Override
     protected void register(SocketChannel channel, Runnable then) {
-        throw new UnsupportedOperationException("it carries only frames");
+        sockets().adopt(channel);
+        then.run();
+    }
+
+    private MemorySockets sockets() {
+        if (sockets == null) {
+            sockets = new MemorySockets(this);
+        }
+        return sockets;
     }
 }

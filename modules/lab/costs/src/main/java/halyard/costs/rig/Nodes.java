@@ -2,6 +2,7 @@ package halyard.costs.rig;
 
 import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
+import halyard.adapter.TextAdapter;
 import halyard.costs.Part;
 import halyard.costs.Rig;
 import halyard.engine.Commons;
@@ -11,7 +12,9 @@ import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.ChannelLoop;
 import halyard.runtime.Disk;
+import halyard.runtime.Duty;
 import halyard.runtime.FileDisk;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
@@ -35,10 +38,22 @@ final class Nodes {
     /** An eighth of the default, so that a short run has many of the indexer's batches. */
     private static final int ID_MEMORY_MB = 128;
 
+    private interface Port {
+        Duty listen(Host host, ChannelLoop loop, Address address);
+    }
+
     private Nodes() {}
 
     /** Returns the gateways' addresses. */
     static List<Address> start(MemoryWorld world, Rig.Plan plan) {
+        return start(world, plan, GatewayProcess::listen);
+    }
+
+    static List<Address> start(MemoryWorld world, Rig.Plan plan, TextAdapter adapter) {
+        return start(world, plan, (host, loop, address) -> adapter.serveOn(loop, host, address));
+    }
+
+    private static List<Address> start(MemoryWorld world, Rig.Plan plan, Port port) {
         Venue venue = venueOf(plan);
         for (EngineNode engine : venue.engines()) {
             startEngine(world, venue, engine, FileDisk.scratch(plan.folder().resolve(engine.name())));
@@ -46,7 +61,7 @@ final class Nodes {
         for (GatewayNode gateway : venue.gateways()) {
             new MemoryLoop(world, "listener", name -> Part.GATEWAYS).start(loop -> {
                 var host = new Host(gateway.name(), gateway.site(), VenueWatch.fixed(venue), loop::fail);
-                return GatewayProcess.listen(host.withWorkers(WORKERS), loop, gateway.address());
+                return port.listen(host.withWorkers(WORKERS), loop, gateway.address());
             });
         }
         return venue.gateways().stream().map(GatewayNode::address).toList();

@@ -1,5 +1,6 @@
 package halyard.costs.rig;
 
+import halyard.adapter.TextAdapter;
 import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.costs.Part;
 import halyard.costs.Rig;
@@ -7,6 +8,7 @@ import halyard.runtime.Address;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.util.List;
+import java.util.function.Function;
 import org.agrona.DirectBuffer;
 
 /** The {@link Rig} of whichever build's classes this package is loaded with. */
@@ -23,8 +25,17 @@ public final class OneCoreVenue implements Rig {
     private final byte[] received = new byte[MAX_FRAME_LENGTH];
 
     public OneCoreVenue(Plan plan) {
+        this(plan, world -> Nodes.start(world, plan));
+    }
+
+    /** Its gateways speak only that protocol. A connection's frames are then pieces of its stream. */
+    public OneCoreVenue(Plan plan, TextAdapter adapter) {
+        this(plan, world -> Nodes.start(world, plan, adapter));
+    }
+
+    private OneCoreVenue(Plan plan, Function<MemoryWorld, List<Address>> nodes) {
         world = new MemoryWorld(plan.gauge());
-        gateways = Nodes.start(world, plan);
+        gateways = nodes.apply(world);
         clients = new MemoryLoop(world, "clients", name -> Part.UNCOUNTED);
         for (long ns = 0; ns < START_NS; ns += STEP_NS) {
             world.advance(STEP_NS);
