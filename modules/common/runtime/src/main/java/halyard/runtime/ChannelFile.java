@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link FileDisk}. Reads need no alignment. */
 final class ChannelFile implements DiskFile {
     private static final int WRITE_ONLY_AND_NOT_INHERITED = 0x80001;
+    /** Linux ends a sleep about this much later than it was asked to. */
+    private static final long TIMER_SLACK_NS = 50_000;
 
     private final Path path;
     private final FileChannel cached;
@@ -16,6 +19,7 @@ final class ChannelFile implements DiskFile {
 
     private final boolean durable;
     private final Trickle trickle;
+    private volatile long pacedNs = System.nanoTime();
 
     ChannelFile(Path path, FileChannel cached, @Nullable FileChannel writeThrough, boolean durable) {
         this.durable = durable;
@@ -69,6 +73,16 @@ final class ChannelFile implements DiskFile {
         } catch (IOException e) {
             throw FileDisk.failure("write", path, e);
         }
+    }
+
+    @Override
+    public void pace(long gapNs) {
+        long wakeNs = pacedNs + gapNs - TIMER_SLACK_NS;
+        long nowNs = System.nanoTime();
+        for (; nowNs < wakeNs; nowNs = System.nanoTime()) {
+            LockSupport.parkNanos(wakeNs - nowNs);
+        }
+        pacedNs = nowNs;
     }
 
     private void writeInPieces(long position, ByteBuffer from) throws IOException {

@@ -12,6 +12,9 @@ public interface DiskFile extends AutoCloseable {
     /** Writes the whole of the buffer, from its position to its limit. */
     void write(long position, ByteBuffer from);
 
+    /** Blocks until about this long after it last returned, for one writer at a time. A simulated file need not. */
+    default void pace(long gapNs) {}
+
     void truncate(long size);
 
     /** Durably makes an empty file this many zeros, with their space, without writing them. False if that can't be done. */

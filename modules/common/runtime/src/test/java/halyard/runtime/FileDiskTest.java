@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,19 @@ class FileDiskTest {
             assertThat(read(file, BLOCK + 50, 100)).isEmpty();
             assertThat(file.read(0, disk.allocateAligned(2 * BLOCK))).isEqualTo(BLOCK + 3);
             assertThat(file.read(2 * BLOCK, disk.allocateAligned(BLOCK))).isZero();
+        }
+    }
+
+    @Test
+    void aPacedWriterWaitsOutEachGapEvenIfItIsWoken(@TempDir Path folder) {
+        try (DiskFile file = new FileDisk(folder).openWriteThrough("a")) {
+            long startNs = System.nanoTime();
+            for (int write = 0; write < 4; write++) {
+                LockSupport.unpark(Thread.currentThread());
+                file.pace(10_000_000);
+            }
+
+            assertThat(System.nanoTime() - startNs).isGreaterThan(29_000_000);
         }
     }
 
