@@ -25,8 +25,9 @@ That word alone would halt the shard when Z dies as A returns. So a pledge has a
 | Z takes a pledge only with the journal and the promise that R had when it was bound, and only from a link on which R has heard it. It holds it in its process alone. | `aHolderHasTheJournal`, `aHolderHasThePromises`, `noStragglingOffer` | check-journal, check-promise, take-once |
 | The witness keeps the pledge. | `aPledgeOutlastsItsProcess` | in-witness |
 | A keeper rules once: *broken* frees R, and *sealed* lets a later life heal. A soft pledge heals only once it is sealed. | `aSoftPledgeNeedsItsSeal`, `aKeeperRulesOnce`, `onlyItsOwnKeeperRules`, `aKeeperBreaksAPledge` | need-keeper, keeper-fence, same-keeper, break |
+| Before R goes on without Z, by an override or with a new tenant, [every keeper forgets](bugs/outdated-keeper-seals-a-pledge.md). | `anOverrideAwaitsTheRecall`, `aRecallIsAnswered`, `aNewTenantAwaitsTheRecall`, `aNewTenantLetsGoOfNothing`, `aRecalledKeeperForgets` | left out |
 | A keeper seals nothing for a replica that knows of fewer overrides or tenancies than it does, and nothing old once it has stood still. | `noSealAfterAForgottenReplacement`, `noSealAfterAForgottenOverride`, `aKeeperThatStoodStillSealsNothing` | credentials |
-| A healed life is bound until Z lets go. One that recovers from both peers has the pledge ended first. | `aHealedLifeIsBound`, `noLifeCountsWhileItsPledgeIsHeld` | born-pledged |
+| A healed life is bound until Z lets go, or the keeper has forgotten the seal. One that recovers from both peers has the pledge ended first. | `aHealedLifeIsBound`, `aHealedLifeHasItsSealForgotten`, `noLifeCountsWhileItsPledgeIsHeld` | born-pledged |
 | An election by all three counts only votes that still stand after the last has come. | `threeVotesAreRecounted` | fresh-vote |
 | A former tenant is neither heard nor sent to, and no pledge heals a new one. | `formerTenantIsNotHeard`, `formerTenantsLinkEndsAtOnce`, `noPledgeHealsANewTenant` | fence, fence-sends |
 | Only the holder confirms a pledged witness. A keeper's successor frees only the process that gave the pledge. | `onlyTheHolderConfirmsAPledgedWitness`, `aKeepersSuccessorFreesOnlyTheGiver` | left out |
@@ -89,6 +90,7 @@ Stories are in `PledgeTest` and `PledgeSafetyTest` unless named.
 
 Six seeds in 23 keep one site after another away for seconds, among stops, reboots, bad disks and lost gateways, some aimed at the steps of a pledge. They then require that restarts beside a lost site heal.
 Two runs of 400 and 800 such seeds had 3,578 recoveries by a pledge. That was with firm pledges.
+For a while the seeds also spared pledges: no two disks were emptied while one was held, and an override waited for them to end. Now only the halt is not required of a shard that a pledge may heal.
 No seed lost an entry. Seed 4,486 found a halt: R went back to a machine whose witness was pledged to the site that was now away, and so shunned the holder of its present pledge. A shunned site now says which life it knows.
 
 ## Firm pledges lost acks
@@ -134,9 +136,9 @@ With the calls to `Pledges` taken out as the baseline, one run of `halyard costs
 
 ## What remains
 
-- If Z is lost just after a healing, before it has let go, the shard halts until an engine is in its seat.
+- If Z is lost just after a healing, before it has let go, the keeper frees R after 1 s. If R's process restarts in that second, the shard halts until an engine is in Z's seat.
 - A pledge comes 1 s after A falls silent. A restart before that halts, as does one within a round trip of the last healing.
 - A restart that takes the keeper too halts. So does one of Z's process while R is down, or of R while Z still lacks its older events.
-- If Z is lost and A returns, the shard halts where it used to go on in two cases: R's process and its keeper have both restarted, or the keeper went down within a second of Z and stays down. Any engine in Z's seat ends that.
-- [A keeper that is outdated too](bugs/outdated-keeper-seals-a-pledge.md) can still let a former holder lose acks.
+- If Z is lost and A returns, the shard halts where it used to go on in two cases: R's process and its keeper have both restarted, or the keeper went down within a second of Z and stays down. Any engine in Z's seat ends that, but a new tenant only once R reaches its site's gateways.
+- A former holder and its keeper can lose acks if an operator has put both out and [both run on](bugs/outdated-keeper-seals-a-pledge.md#what-no-design-can-end).
 - A healed replica has forgotten A's life, so it can't confirm A's witness. If A's process has restarted too, A needs Z.

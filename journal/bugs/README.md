@@ -349,7 +349,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [An emptied replica kept fetching from a peer whose archive hung](hung-archive-slows-backfill.md)
 - [A backup whose disk had hung looked well everywhere](hung-backup-disk-looks-well.md)
 - [A peer that had rebooted voided another's witness](ignorant-peer-voids-witness.md)
-- [An outdated keeper seals a pledge that a former holder still has](outdated-keeper-seals-a-pledge.md)
+- [An outdated keeper sealed a pledge that a former holder still had](outdated-keeper-seals-a-pledge.md)
 - [An old copy of a folder passed for the current one](known-01-old-copy.md)
 - [Damage in a journal's last second passed for a torn write](known-02-last-second.md)
 - [When every disk was slow, a change of primary waited for sync after sync](known-13-slow-syncs-stop-acks.md)

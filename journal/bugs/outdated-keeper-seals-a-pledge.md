@@ -1,39 +1,52 @@
-# An outdated keeper seals a pledge that a former holder still has
+# An outdated keeper sealed a pledge that a former holder still had
 
-**Open.** It was found by reasoning, and has not been shown. [Pledges](../pledges.md) has the terms.
+## Found by
 
-## What happens
+Reasoning, before 0.5.0 was released. The simulator then lost acks by it both ways, with `resume` and with a new tenant. [Pledges](../pledges.md) has the terms.
 
-1. Z holds R's pledge, and K keeps it. R reboots, and so forgets it.
+## How it showed
+
+1. Z holds R's pledge, and K keeps it. K runs on, but can't reach R.
 2. Z is cut off and runs on. It is replaced, or left out by `resume`, and the shard acks more.
-3. K runs on too, and is never paused for a second. But it can't reach its own site's replica, and gets no new venue file.
-4. R is rolled back to before step 2, with its venue file if Z was replaced. It reaches Z and K, and nobody else.
+3. R is rolled back to before step 2, with its venue file if Z was replaced. It reaches Z and K, and nobody else.
 
-K seals the pledge, R heals from Z, and those two ack in place of what step 2 acked. With any one of Z, K and R up to date, or with Z or K restarted, R stays halted.
+K sealed the pledge, R healed from Z, and those two acked in place of what step 2 had acked.
+We had thought that R must reboot before step 2. It need not: a new tenant let go of its predecessor's pledge, and an override freed R, with no word from K.
 
-## Why it stays
+## The fix
 
-Take the run in which steps 2 and 3 never happen: R is simply down for a while, and comes back on an old disk. Z, K and R hear the same in both runs, and start from the same state. So without a clock they do the same in both.
-To heal in that run is what pledges are for. So the only cure is to forbid step 2 until Z or K has heard of it.
+Step 2 now waits for a *recall*, in which every gateway of R's site forgets the shard's pledges (`replication/Recall`). All are asked, since a later life doesn't know which one K was. A replica that is sound and unbound has no pledge out, and asks nobody.
 
-Z is the one that can't be reached. R has forgotten which gateway K is, so step 2 would have to wait for every gateway of R's site. A dead gateway can't be told from one that is cut off, so a dead one would block `resume`, `recover` and `site replace`, which are the last resort.
+| R | while a gateway is out of reach |
+| --- | --- |
+| It is given an override. | It refuses, and names the gateway, unless the operator has named that with `--stopped`. `recover` vouches for the lost sites' gateways by itself. |
+| It is bound to a former tenant, or is recovering and meets what may be a new one. | It reads no status from that peer, and its note names the gateway. It can still heal, or be freed by its keeper. Dropping the gateway from the venue file or a `resume` ends the wait. |
 
-| way out | price |
+The replica enforces this, and not the commands. `site replace` only writes a file, and a pledge can be given, or R can reboot, between that and the new tenant's start.
+`RecallTest` has the stories, and the seeds cut gateways off from the engines.
+
+It costs a halt in one case that had none. R reboots while a peer whose seat has ever been replaced starts on an empty disk, and one of R's gateways is down. R can't tell that peer from a new tenant.
+
+## What no design can end
+
+The run is still possible if the operator has put K out too, by `--stopped` or by dropping or replacing it in the venue file, and both Z and K run on all the same.
+
+Compare it with the run in which step 2 never happens: R is only down for a while, and comes back on an old disk. Z, K and R start from the same state and hear the same in both, so without a clock they do the same in both. To heal in the second is what pledges are for. So step 2 must not happen until Z or K has heard of it, or has stopped.
+Nobody can tell a stopped process from one that is cut off. So either a dead Z and a dead K halt the shard for ever, or someone's word is taken that one of them is dead. The operator now gives that word for both, and it must be wrong twice.
+
+| other ways | why not |
 | --- | --- |
 | No pledges. | Every reboot beside a lost site halts the shard. |
-| An override waits for every gateway. | One dead gateway blocks it, until the venue file drops that gateway. A dropped one that runs on is this bug again. |
 | Pledges expire, and an override waits that long. | Safety then rests on clocks, and a long repair no longer heals. |
+| The keeper heeds the eras and tenancies that its gateway hears from other sites. | It leaves the keeper that is cut off from all three, and the recall covers the rest. |
+| The keeper is told of the new era, in place of forgetting. | After an override that lapsed, it would refuse rightful healings for good. |
 
-The manual has the left-out engine stopped before `resume`, and the new venue file given to every node before a new tenant starts. Either prevents it.
+## If that word is wrong
 
-## Ways to it that are closed
-
-A model tester lost acks in three nearby ways, on real processes. Its scripts now pass.
+A model tester had lost acks in three nearby ways, on real processes. Their fixes stay, so a gateway that is wrongly called stopped does harm only while it neither pauses nor reaches R.
 
 | way | fix |
 | --- | --- |
 | K was paused through a `resume`. | A keeper that has stood still forgets its pledges. |
 | The same, and K then relayed acks of the new era. | The same. |
 | R started with the file of a replacement that had been called off, and K compared only the sum of the tenancies. | K compares each seat's. |
-
-A keeper could also heed the eras and tenancies that its gateway's cores hear from other sites. That would leave only one that is cut off from all three. It is not built.

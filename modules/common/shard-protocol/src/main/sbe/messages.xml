@@ -32,10 +32,11 @@
       <validValue name="DIVERGED">4</validValue>
       <validValue name="STUCK">5</validValue>
     </enum>
-    <enum name="Ruling" encodingType="uint8" description="On a soft pledge. BROKEN frees its giver, and SEALED lets a later life recover by it.">
+    <enum name="Ruling" encodingType="uint8" description="On a soft pledge. BROKEN frees its giver, and SEALED lets a later life recover by it. FORGOTTEN is for all pledges that name the nonce, which the keeper gives up.">
       <validValue name="NONE">0</validValue>
       <validValue name="BROKEN">1</validValue>
       <validValue name="SEALED">2</validValue>
+      <validValue name="FORGOTTEN">3</validValue>
     </enum>
   </types>
 
@@ -110,6 +111,8 @@
     <field name="missingSite" id="1" type="uint8"/>
     <field name="leastEra" id="2" type="uint16" description="Earlier ones may have been used by overrides that neither disk remembers."/>
     <field name="barsOrders" id="3" type="Bool" description="The era takes no order until a Reopening."/>
+    <data name="gateways" id="4" type="Text" sinceVersion="8" description="The names of the site's gateways in the operator's venue file, between spaces."/>
+    <data name="stoppedGateways" id="5" type="Text" sinceVersion="8" description="Those that need not forget their pledges first, by the operator's word."/>
   </sbe:message>
   <sbe:message name="QueryOverride" id="130" description="An operator asks what has become of a Resume. Answered by OverrideState.">
     <field name="withdraw" id="1" type="Bool" description="First ends one that has not begun its era."/>
@@ -314,6 +317,7 @@
     <field name="forcedEpoch" id="1" type="int32" description="The epoch that the last override began, or 0."/>
     <field name="pending" id="2" type="Bool" description="An override may yet be used, or that epoch may not be on the disk yet."/>
     <field name="promised" id="3" type="int32" sinceVersion="7" description="No later primary can have a lower epoch."/>
+    <data name="unreachedKeepers" id="4" type="Text" sinceVersion="8" description="The names of the gateways for which a Resume would be refused, between spaces."/>
   </sbe:message>
   <sbe:message name="FilePart" id="31" description="Each part starts where the last one ended.">
     <field name="fileLength" id="1" type="int64"/>
@@ -388,7 +392,8 @@
     <field name="venueId" id="1" type="int64"/>
     <field name="shard" id="2" type="int32"/>
     <field name="sharesMachine" id="3" type="Bool"/>
-    <data name="post" id="4" type="Text" description="Its node's name and address."/>
+    <data name="name" id="4" type="Text" description="Its node's."/>
+    <data name="address" id="5" type="Text"/>
   </sbe:message>
   <sbe:message name="AskKeeper" id="401" description="Repeated as a heartbeat. Every keeper answers, but only the one with this nonce rules.">
     <field name="keeper" id="1" type="int64"/>

@@ -450,12 +450,14 @@ public final class Replies {
                 .limit());
     }
 
-    public void overrideState(int forcedEpoch, boolean pending, int promised) {
+    public void overrideState(int forcedEpoch, boolean pending, int promised, List<String> unreachedKeepers) {
+        String names = String.join(" ", unreachedKeepers);
         link.commit(new OverrideStateEncoder()
-                .wrapAndApplyHeader(claim(0), 0, header)
+                .wrapAndApplyHeader(claim(names.length()), 0, header)
                 .forcedEpoch(forcedEpoch)
                 .promised(promised)
                 .pending(pending ? Bool.YES : Bool.NO)
+                .unreachedKeepers(names)
                 .limit());
     }
 

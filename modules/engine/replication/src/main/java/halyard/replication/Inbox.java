@@ -77,7 +77,7 @@ final class Inbox implements PeerLinks.Listener {
             peer.isAmendable = false;
             requireKnownCodes(incomingStatus.wrapAndApplyHeader(frame, 0, header));
             if (isOfPresentTenants(peer, incomingStatus)
-                    && readers.pledges.admitsStatus(peer, incomingStatus.nonceHeard() == self.nonce, nowNs)
+                    && readers.pledges.admitsStatus(peer, incomingStatus, nowNs)
                     && isOfThisIncarnation(incomingStatus)) {
                 peer.remember(frame, header, nowNs);
                 if (self.runs.isExposedBy(peer)) {

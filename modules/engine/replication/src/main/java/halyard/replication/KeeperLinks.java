@@ -12,12 +12,16 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.Ruling;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 
 /**
  * The links from the keepers in this replica's site. A <i>keeper</i> is a gateway's process that rules once on each
  * pledge, for whoever asks first: broken, which frees the giver, or sealed, which lets a later life recover by it.
+ * A replica that can't tell which pledges it has left behind <i>recalls</i> them: every keeper forgets all that it had.
  */
 final class KeeperLinks {
     private static final int MAX_KEEPERS = 256;
@@ -46,6 +50,9 @@ final class KeeperLinks {
     private final Loop loop;
     private final Timeouts timeouts;
     private final List<Line> lines = new ArrayList<>();
+    /** The gateways that have answered a recall since this replica last gave a pledge. */
+    private final Set<String> recalled = new HashSet<>();
+
     private final AskKeeperEncoder question = new AskKeeperEncoder();
     private final KeeperRulingDecoder answer = new KeeperRulingDecoder();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -73,7 +80,7 @@ final class KeeperLinks {
         if (lines.size() == MAX_KEEPERS) {
             throw new MalformedDataException("it has links from " + MAX_KEEPERS + " keepers");
         }
-        var line = new Line(link, hello.sharesMachine() == Bool.YES, hello.post());
+        var line = new Line(link, hello.sharesMachine() == Bool.YES, hello.name(), hello.address());
         lines.add(line);
         line.ask();
         return line;
@@ -88,6 +95,49 @@ final class KeeperLinks {
             }
         }
         return chosen;
+    }
+
+    /** With its post, if it has a link. */
+    Keeper find(long nonce) {
+        return lines.stream()
+                .filter(line -> line.nonce == nonce)
+                .map(line -> new Keeper(nonce, line.post))
+                .findAny()
+                .orElse(Keeper.knownBy(nonce));
+    }
+
+    /** Those of the gateways that have not answered a recall, and have no live link to be asked on. */
+    List<String> unreachedAmong(Collection<String> gateways, long nowNs) {
+        return gateways.stream()
+                .filter(name -> !recalled.contains(name)
+                        && lines.stream().noneMatch(line -> line.name.equals(name) && line.isAlive(nowNs)))
+                .sorted()
+                .toList();
+    }
+
+    /**
+     * Returns true once these gateways, and any other in reach, have forgotten every pledge. It asks none unless it can ask
+     * all, since a pledge that they keep may yet heal this replica.
+     */
+    boolean recall(Collection<String> gateways, long nowNs) {
+        if (!unreachedAmong(gateways, nowNs).isEmpty()) {
+            return false;
+        }
+        boolean isDone = true;
+        for (Line line : lines) {
+            if (line.isAlive(nowNs) && line.nonceToForget == 0 && !recalled.contains(line.name)) {
+                line.nonceToForget = line.nonce;
+                nextQuestionNs = 0;
+            }
+            isDone &= line.nonceToForget == 0 || !line.isAlive(nowNs);
+        }
+        return isDone;
+    }
+
+    /** Call it when a pledge is given, which no earlier recall covers. */
+    void endRecall() {
+        recalled.clear();
+        lines.forEach(line -> line.nonceToForget = 0);
     }
 
     boolean isAlive(Keeper keeper, long nowNs) {
@@ -143,16 +193,20 @@ final class KeeperLinks {
     private final class Line implements LinkHandler {
         final Link link;
         final boolean sharesMachine;
+        final String name;
         final String post;
         /** 0 until it has answered. */
         long nonce;
+        /** 0 unless it owes an answer to a recall. */
+        long nonceToForget;
 
         long heardNs = loop.nanoTime();
 
-        Line(Link link, boolean sharesMachine, String post) {
+        Line(Link link, boolean sharesMachine, String name, String address) {
             this.link = link;
             this.sharesMachine = sharesMachine;
-            this.post = post;
+            this.name = name;
+            post = name + " " + address;
         }
 
         boolean isAlive(long nowNs) {
@@ -161,9 +215,9 @@ final class KeeperLinks {
 
         void ask() {
             question.wrapAndApplyHeader(link.claim(QUESTION_LENGTH), 0, header)
-                    .keeper(asked.nonce)
+                    .keeper(nonceToForget == 0 ? asked.nonce : nonceToForget)
                     .pledge(pledge)
-                    .wanted(wanted)
+                    .wanted(nonceToForget == 0 ? wanted : Ruling.FORGOTTEN)
                     .incarnation(incarnation)
                     .putTenancies(tenancies.get(0), tenancies.get(1), tenancies.get(2));
             link.commit(QUESTION_LENGTH);
@@ -174,20 +228,25 @@ final class KeeperLinks {
             if (length < RULING_LENGTH
                     || kind.wrap(frame, 0).templateId() != KeeperRulingDecoder.TEMPLATE_ID
                     || kind.blockLength() < KeeperRulingDecoder.BLOCK_LENGTH
-                    || answer.wrapAndApplyHeader(frame, 0, kind).rulingRaw() > Ruling.SEALED.value()) {
+                    || answer.wrapAndApplyHeader(frame, 0, kind).rulingRaw() > Ruling.FORGOTTEN.value()) {
                 loop.log("drops a keeper's link: it sent a frame that no keeper sends");
                 link.close();
                 return;
             }
             nonce = answer.keeper();
             heardNs = loop.nanoTime();
+            if (answer.ruling() == Ruling.FORGOTTEN && nonceToForget != 0 && nonce != nonceToForget) {
+                nonceToForget = 0;
+                recalled.add(name);
+            }
             if (answer.pledge() != pledge || ruling != Ruling.NONE) {
                 return;
             }
             if (nonce == asked.nonce) {
-                ruling = answer.ruling();
+                ruling = answer.ruling() == Ruling.FORGOTTEN ? Ruling.NONE : answer.ruling();
             } else if (!post.isEmpty() && post.equals(asked.post) && !KeeperLinks.this.isAlive(asked, heardNs)) {
-                // The keeper has ended, so it will seal nothing. Nor has it, since the giver's process still runs.
+                // The keeper has ended or forgotten, so it will seal nothing. Nor has it for a later life, since this
+                // one runs.
                 ruling = Ruling.BROKEN;
             }
         }

@@ -32,6 +32,9 @@ final class PledgeLine {
     /** While this replica recovers: an earlier life's pledge that the peer holds, or 0. It outlasts the link. */
     long owed;
 
+    /** Whether the peer may be a new tenant, whose last status on this link had to wait for a {@link Recall}. */
+    boolean awaitsRecall;
+
     private final Timeouts timeouts;
     private final UnsafeBuffer saidBytes = new UnsafeBuffer(EMPTY.clone());
     private final UnsafeBuffer next = new UnsafeBuffer(EMPTY.clone());
@@ -86,6 +89,7 @@ final class PledgeLine {
         sent.putBytes(0, EMPTY);
         hasSentAnything = false;
         isHeardOnLink = false;
+        awaitsRecall = false;
     }
 
     /** An empty message, to be filled in for {@link #send}. */

@@ -5,9 +5,11 @@ import halyard.journal.Witness;
 import halyard.orders.Site;
 import halyard.replication.sbe.PledgeEncoder;
 import halyard.replication.sbe.PledgeStep;
+import halyard.replication.sbe.StatusDecoder;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.Ruling;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A bound replica <i>shuns</i> the third: no status passes either way, and so no vote, sync or confirmation. The holder
  * frees it on request. If the holder is lost, a {@linkplain KeeperLinks keeper} can break the pledge, unless a later life
- * has had it sealed. No pledge heals without that seal: a holder that was replaced or left out may not know it, and nor does
- * a giver that was rolled back.
+ * has had it sealed. No pledge heals without that seal, so a {@link Recall} ends those of a holder that is replaced or left
+ * out.
  */
 public final class Pledges {
     /** Of the pledge that this replica has given. */
@@ -35,14 +37,17 @@ public final class Pledges {
         WAIVED
     }
 
-    /** The low bits of a pledge's ID name its holder, so that one store puts both in the witness. */
-    private static final long HOLDER_BITS = 3;
+    /** The low bits of a pledge's ID name its holder's seat and tenancy, so that one store puts all in the witness. */
+    private static final long HOLDER_BITS = 0x3ffff;
+
+    private static final long SEAT_BITS = 3;
 
     private final Standing self;
     private final Witness witness;
     private final Timeouts timeouts;
     private final Loop loop;
     private final KeeperLinks keepers;
+    private final Recall recall;
     private final Consumer<Peer> hangUp;
     private final PledgeLine[] lines;
 
@@ -52,15 +57,26 @@ public final class Pledges {
 
     private long id;
     private KeeperLinks.Keeper keeper = KeeperLinks.Keeper.NONE;
+    /** Whether it stands for the sealed pledge that healed this process, which its keeper can forget but not break. */
+    private boolean isInherited;
+
     private int promisedThen;
     private Anchor tipThen = Anchor.ORIGIN;
     private int incarnationThen;
     private long lastTurnNs;
 
     /** {@code hangUp} ends the link to a peer, and forgets all that it said. */
-    Pledges(Standing self, Peer[] peers, KeeperLinks keepers, Timeouts timeouts, Loop loop, Consumer<Peer> hangUp) {
+    Pledges(
+            Standing self,
+            Peer[] peers,
+            KeeperLinks keepers,
+            Recall recall,
+            Timeouts timeouts,
+            Loop loop,
+            Consumer<Peer> hangUp) {
         this.self = self;
         this.keepers = keepers;
+        this.recall = recall;
         this.timeouts = timeouts;
         this.loop = loop;
         this.hangUp = hangUp;
@@ -70,7 +86,7 @@ public final class Pledges {
         if (self.life.isClaimed() && witness.pledge() != 0) {
             state = State.WITNESSED;
             id = witness.pledge();
-            holder = lines[(id & HOLDER_BITS) == markOf(lines[0]) ? 0 : 1];
+            holder = lines[(id & SEAT_BITS) == (markOf(lines[0]) & SEAT_BITS) ? 0 : 1];
             keeper = KeeperLinks.Keeper.knownBy(witness.pledgeKeeper());
         } else {
             witness.notePledge(0, 0);
@@ -82,7 +98,7 @@ public final class Pledges {
         return state == State.FREE ? null : holder.peer.site;
     }
 
-    /** Whether only its holder can free it, as for a moment after it has healed. */
+    /** Whether only its holder can free it, as when its process has restarted just after healing. */
     public boolean lacksKeeper() {
         return state != State.FREE && keeper.isNone();
     }
@@ -138,7 +154,10 @@ public final class Pledges {
         Peer voucher = voucher();
         if (voucher != null) {
             loop.log("goes on by its pledge, which " + voucher.site + " holds");
-            bind(State.ENDING, lineTo(voucher), KeeperLinks.Keeper.NONE);
+            bind(
+                    State.ENDING,
+                    lineTo(voucher),
+                    keepers.find(lineTo(voucher).said.heldKeeper()));
         } else if (isOwed()) {
             throw new IllegalStateException("it has recovered unbound, while a peer holds its pledge");
         }
@@ -151,13 +170,36 @@ public final class Pledges {
     }
 
     /** Returns whether the status may be read. */
-    boolean admitsStatus(Peer peer, boolean echoesThisProcess, long nowNs) {
+    boolean admitsStatus(Peer peer, StatusDecoder status, long nowNs) {
         PledgeLine line = lineTo(peer);
+        boolean mayBeNew = isBoundToFormerTenantOf(line) || (!peer.heard && recall.isNeededToMeet(status));
+        line.awaitsRecall = mayBeNew && !recall.carryOutFor(peer.site, nowNs);
+        if (line.awaitsRecall) {
+            return false;
+        }
         line.onHeard(nowNs);
-        if (self.recovering && echoesThisProcess) {
+        if (self.recovering && status.nonceHeard() == self.nonce) {
             line.owed = line.said.held(); // A holder says so ahead of its first echo on each link.
         }
         return !shuns(peer);
+    }
+
+    /** The gateways that an override would have to wait for. */
+    public List<String> unreachedKeepers(long nowNs) {
+        return mayHavePledgeOut() ? recall.unreached(nowNs) : List.of();
+    }
+
+    List<String> unreachedKeepers(OverrideTerms terms, long nowNs) {
+        return mayHavePledgeOut() ? recall.unreached(terms, nowNs) : List.of();
+    }
+
+    /** Returns true once no pledge can heal this replica back to before the override. */
+    boolean recallFor(OverrideTerms terms, long nowNs) {
+        return !mayHavePledgeOut() || recall.carryOutFor(terms, nowNs);
+    }
+
+    private boolean mayHavePledgeOut() {
+        return self.recovering || state != State.FREE;
     }
 
     void onLinkChanged(Peer peer) {
@@ -205,6 +247,14 @@ public final class Pledges {
 
     /** For operators, if a pledge keeps this replica and the only peer that it hears apart. Otherwise empty. */
     String note(long nowNs) {
+        for (PledgeLine line : lines) {
+            List<String> unreached = line.awaitsRecall ? recall.unreached(nowNs) : List.of();
+            if (!unreached.isEmpty()) {
+                return "halted: it can't meet " + line.peer.site + "'s new engine until it reaches "
+                        + String.join(" and ", unreached) + ", which may keep a pledge to the former one."
+                        + " Start each, or stop it and drop it from the venue file";
+            }
+        }
         for (PledgeLine line : lines) {
             Site missing = otherThan(line).peer.site;
             boolean isOwn = shuns(line.peer);
@@ -281,7 +331,10 @@ public final class Pledges {
         keeper = itsKeeper;
         promisedThen = self.promised();
         tipThen = self.journal.tip();
-        witness.notePledge(id, keeper.nonce());
+        isInherited = bound == State.ENDING;
+        recall.onPledgeGiven();
+        // The next process can't know that no later life has healed by the same seal.
+        witness.notePledge(id, isInherited ? 0 : keeper.nonce());
         hangUp.accept(otherThan(to).peer);
     }
 
@@ -313,7 +366,8 @@ public final class Pledges {
     }
 
     private void reviewEnding() {
-        if (holder.said.released() == id) {
+        // A new tenant would let go too, so the word waits for a status, which waits for the recall.
+        if (holder.said.released() == id && (holder.peer.heard || holder.isShunning())) {
             free(holder.peer.site + " has let go");
         } else if (isBroken()) {
             free("its keeper has broken it");
@@ -338,10 +392,10 @@ public final class Pledges {
 
     /** Asks for that too. */
     private boolean isBroken() {
-        if (keeper.isNone()) {
+        if (keeper.isNone() || (isInherited && !holder.isLost(lastTurnNs))) {
             return false;
         }
-        keepers.ask(keeper, id, Ruling.BROKEN);
+        keepers.ask(keeper, id, isInherited ? Ruling.FORGOTTEN : Ruling.BROKEN);
         return keepers.rulingOn(id) == Ruling.BROKEN;
     }
 
@@ -414,6 +468,10 @@ public final class Pledges {
         return state != State.FREE && line == holder;
     }
 
+    private boolean isBoundToFormerTenantOf(PledgeLine line) {
+        return isBoundTo(line) && (id & HOLDER_BITS) != markOf(line);
+    }
+
     private PledgeLine lineTo(Peer peer) {
         return lines[lines[0].peer == peer ? 0 : 1];
     }
@@ -422,7 +480,8 @@ public final class Pledges {
         return lines[lines[0] == line ? 1 : 0];
     }
 
-    private static long markOf(PledgeLine line) {
-        return line.peer.site.ordinal() + 1L;
+    private long markOf(PledgeLine line) {
+        int seat = line.peer.site.ordinal();
+        return (((long) self.tenancies.latest().get(seat) << 2) | (seat + 1)) & HOLDER_BITS;
     }
 }

@@ -53,6 +53,7 @@ public final class Replication {
     private final Divergence divergence;
     private final Waiver waiver;
     private final KeeperLinks keepers;
+    private final Recall recall;
     private final Pledges pledges;
     private final Inbox inbox;
     private final long startNs;
@@ -83,7 +84,8 @@ public final class Replication {
         intake = new Intake(self);
         steadiness = new Steadiness(self, peers, intake, timeouts);
         keepers = new KeeperLinks(venue.id(), shard, loop, timeouts);
-        pledges = new Pledges(self, peers, keepers, timeouts, loop, this::hangUp);
+        recall = new Recall(self, keepers, venue);
+        pledges = new Pledges(self, peers, keepers, recall, timeouts, loop, this::hangUp);
         ballot = new Ballot(self, pledges, timeouts, loop);
         campaign = new Campaign(self, peers, intake, pledges, timeouts, loop, venue.homeOf(shard));
         backing = new Backing(self, peers, intake, pledges, timeouts, loop);
@@ -99,7 +101,7 @@ public final class Replication {
         readBarrier = new ReadBarrier(self, peers, timeouts);
         levels = new Levels(journal.state(), peers);
         divergence = new Divergence(self, peers, marks, journal, timeouts, loop, this::leavePeers);
-        waiver = new Waiver(self, timeouts, loop);
+        waiver = new Waiver(self, pledges, timeouts, loop);
         var readers = new Inbox.Readers(
                 intake,
                 ballot,
@@ -238,6 +240,7 @@ public final class Replication {
     /** Takes the tenancies of a changed venue file. */
     public void follow(Venue changed) {
         self.tenancies.follow(changed);
+        recall.follow(changed);
         fenceFormerTenants();
     }
 
@@ -405,33 +408,38 @@ public final class Replication {
         return null;
     }
 
-    /**
-     * The operator's override: lets a takeover go on without a site, in a new era. Returns why it can't, or null.
-     *
-     * @param leastEra 0 if the operator has no record of the eras that were used
-     */
-    public @Nullable String waive(Site missing, int leastEra, boolean barsOrders, long nowNs) {
-        if (leastEra > Era.of(Integer.MAX_VALUE)) {
+    /** The operator's override: lets a takeover go on without a site, in a new era. Returns why it can't, or null. */
+    public @Nullable String waive(OverrideTerms terms, long nowNs) {
+        if (terms.leastEra() > Era.of(Integer.MAX_VALUE)) {
             return "the shard has used up its eras";
         }
-        if (missing == self.site || standsAside()) {
+        if (terms.missing() == self.site || standsAside()) {
             return "this replica can't be one of the two that go on";
         }
-        if (isConfirmedPrimary(nowNs) || (self.isSound() && hearsPrimary(nowNs))) {
+        if (hasPrimary(nowNs)) {
             return "the shard has a primary";
         }
-        if (leastEra == 0 && journal.state().isIncomplete()) {
+        if (terms.leastEra() == 0 && journal.state().isIncomplete()) {
             return "its folder was emptied, restored or damaged, so it can't know which eras have been used, and eras/"
                     + " beside the venue file has no record of them. Bring that folder, or add --era N, with N above every"
                     + " era that the shard has had: 1 if it has never been resumed or restored";
         }
-        waiver.grant(missing, leastEra, barsOrders, nowNs);
+        List<String> unreached = pledges.unreachedKeepers(terms, nowNs);
+        if (!unreached.isEmpty()) {
+            return "it can't reach " + String.join(" and ", unreached) + ", which may keep a pledge";
+        }
+        waiver.accept(terms, nowNs);
         return null;
+    }
+
+    private boolean hasPrimary(long nowNs) {
+        return isConfirmedPrimary(nowNs) || (self.isSound() && hearsPrimary(nowNs));
     }
 
     /** Whether an override may yet begin an era here, or {@link #incarnation} may not be on the disk yet. */
     public boolean isOverridePending() {
-        return (self.hasUnusedWaiver() && !self.diverged) || !journal.state().isDurable();
+        return ((self.hasUnusedWaiver() || waiver.awaitsRecall()) && !self.diverged)
+                || !journal.state().isDurable();
     }
 
     /** Ends an override that has not begun its era. This replica then can't begin one. */
@@ -490,6 +498,9 @@ public final class Replication {
             return;
         }
         links.work(nowNs);
+        if (waiver.awaitsRecall()) {
+            waiver.grantOnceRecalled(hasPrimary(nowNs), nowNs);
+        }
         if (self.hasUnusedWaiver()) {
             waiver.review(peerIn(Site.at(self.waived)), nowNs);
         }

@@ -57,6 +57,10 @@ public final class Tenancies {
         return tenancy < state.tenancy(whose.ordinal());
     }
 
+    boolean isFileOldFor(Site seat) {
+        return isFormer(seat, inFile[seat.ordinal()]);
+    }
+
     boolean hasLostSeat() {
         return isFormer(site, own);
     }
@@ -93,7 +97,7 @@ public final class Tenancies {
                     + ". Stop it, or start it with the latest venue file if it is that tenant";
         }
         for (int each = 0; each < Site.COUNT; each++) {
-            if (inFile[each] < state.tenancy(each)) {
+            if (isFileOldFor(Site.at(each))) {
                 return "its venue file is old, since " + Site.at(each) + " has been replaced. Give it the latest";
             }
         }

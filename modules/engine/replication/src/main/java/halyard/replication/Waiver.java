@@ -3,6 +3,7 @@ package halyard.replication;
 import halyard.orders.Site;
 import halyard.replication.sbe.Role;
 import halyard.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's leave to go on without a site. Unless it begins an era, it ends with time or that site's return. */
 final class Waiver {
@@ -10,19 +11,42 @@ final class Waiver {
     private static final long LIFE_NS = 12_000_000_000L;
 
     private final Standing self;
+    private final Pledges pledges;
     private final Timeouts timeouts;
     private final Loop loop;
     private long endsNs;
+    /** Accepted, but not granted until the {@link Recall} is done. */
+    private @Nullable OverrideTerms waiting;
 
-    Waiver(Standing self, Timeouts timeouts, Loop loop) {
+    Waiver(Standing self, Pledges pledges, Timeouts timeouts, Loop loop) {
         this.self = self;
+        this.pledges = pledges;
         this.timeouts = timeouts;
         this.loop = loop;
     }
 
-    void grant(Site missing, int leastEra, boolean barsOrders, long nowNs) {
-        self.life.giveUpClaim();
+    void accept(OverrideTerms terms, long nowNs) {
+        waiting = terms;
         endsNs = nowNs + LIFE_NS;
+        grantOnceRecalled(false, nowNs);
+    }
+
+    boolean awaitsRecall() {
+        return waiting != null;
+    }
+
+    void grantOnceRecalled(boolean hasPrimary, long nowNs) {
+        OverrideTerms terms = waiting;
+        if (terms == null || hasPrimary || nowNs >= endsNs) {
+            waiting = null;
+        } else if (pledges.recallFor(terms, nowNs)) {
+            waiting = null;
+            grant(terms.missing(), terms.leastEra(), terms.barsOrders());
+        }
+    }
+
+    private void grant(Site missing, int leastEra, boolean barsOrders) {
+        self.life.giveUpClaim();
         self.waiverUsed = false;
         self.waived = missing.ordinal();
         self.leastEra = leastEra;
@@ -35,6 +59,7 @@ final class Waiver {
     }
 
     void withdraw() {
+        waiting = null;
         if (self.hasUnusedWaiver()) {
             end("the operator's command has given up");
         }

@@ -24,31 +24,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rules on the pledges of its own site's replicas. The first to ask about one decides whether it is broken or sealed,
- * and all who ask later hear the same. It knows nothing else of them, and stores nothing: a pledge names this process.
+ * and all who ask later hear the same. It knows nothing else of them, and stores nothing: a pledge names a nonce that only this process has.
  *
- * <p>It seals nothing for a replica that knows less than it does of overrides and new tenants. That one has been rolled back, and
- * its holder may be an engine that the shard has gone on without.
+ * <p>A replica has it forget them all before the shard goes on without a holder. In case an operator has wrongly called this
+ * gateway stopped, it also seals nothing for a replica that knows less than it does of overrides and new tenants.
  */
 final class PledgeKeeper implements Duty {
     private static final int MAX_FRAME_LENGTH = 4096;
     private static final int QUESTION_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH + AskKeeperDecoder.BLOCK_LENGTH;
-    /** Past this it begins again under a new nonce, as if it had restarted. */
+    /** Past this it forgets those of the shard. */
     private static final int MAX_RULINGS = 1 << 16;
 
     private final VenueWatch file;
     private final Venue venue;
     private final Site site;
-    private final String post;
+    private final String name;
     private final Address ownAddress;
     private final Loop loop;
     private final long timeoutNs;
     private final List<Line> lines;
-    private final Long2ObjectHashMap<Ruling> rulings = new Long2ObjectHashMap<>();
     private final MessageHeaderDecoder kind = new MessageHeaderDecoder();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final AskKeeperDecoder question = new AskKeeperDecoder();
     private final KeeperRulingEncoder answer = new KeeperRulingEncoder();
-    private long nonce;
     private long ranNs;
 
     PledgeKeeper(VenueWatch file, Site site, String name, Address ownAddress, Loop loop) {
@@ -57,16 +55,15 @@ final class PledgeKeeper implements Duty {
         this.site = site;
         this.ownAddress = ownAddress;
         this.loop = loop;
-        post = name + " " + ownAddress;
+        this.name = name;
         timeoutNs = venue.tuning().takeoverTimeoutNs();
-        nonce = loop.random().nextLong() | 1;
         ranNs = loop.nanoTime();
         lines = IntStream.range(0, venue.shardCount()).mapToObj(Line::new).toList();
     }
 
     @Override
     public long work(long nowNs) {
-        beginAgainIfUnsure(nowNs);
+        forgetIfItStoodStill(nowNs);
         for (int i = 0; i < lines.size(); i++) {
             lines.get(i).work(nowNs);
         }
@@ -74,21 +71,11 @@ final class PledgeKeeper implements Duty {
     }
 
     /** A process that stood still may have missed an override. To forget is always safe. */
-    private void beginAgainIfUnsure(long nowNs) {
-        if (nowNs - ranNs > 8 * timeoutNs || rulings.size() == MAX_RULINGS) {
-            rulings.clear();
-            nonce = loop.random().nextLong() | 1;
+    private void forgetIfItStoodStill(long nowNs) {
+        if (nowNs - ranNs > 8 * timeoutNs) {
+            lines.forEach(Line::forget);
         }
         ranNs = nowNs;
-    }
-
-    private Ruling rule(long keeper, long pledge, Ruling wanted) {
-        beginAgainIfUnsure(loop.nanoTime());
-        if (keeper != nonce || wanted == Ruling.NONE) {
-            return Ruling.NONE;
-        }
-        Ruling earlier = rulings.putIfAbsent(pledge, wanted);
-        return earlier == null ? wanted : earlier;
     }
 
     /** The link to one replica, which asks several times in each {@link #maxSilenceNs}. */
@@ -97,6 +84,8 @@ final class PledgeKeeper implements Duty {
         private final int shard;
         private final Dials dials;
         private final int[] latestTenancies = new int[Site.COUNT];
+        private final Long2ObjectHashMap<Ruling> rulings = new Long2ObjectHashMap<>();
+        private long nonce = loop.random().nextLong() | 1;
         private @Nullable Link open;
         private long heardNs;
         private int latestIncarnation;
@@ -127,7 +116,8 @@ final class PledgeKeeper implements Duty {
                     .venueId(venue.id())
                     .shard(shard)
                     .sharesMachine(sharesMachine ? Bool.YES : Bool.NO)
-                    .post(post)
+                    .name(name)
+                    .address(ownAddress.toString())
                     .limit());
         }
 
@@ -135,11 +125,12 @@ final class PledgeKeeper implements Duty {
         public void onFrame(Link link, DirectBuffer frame, int length) {
             if (length < QUESTION_LENGTH
                     || kind.wrap(frame, 0).templateId() != AskKeeperDecoder.TEMPLATE_ID
-                    || question.wrapAndApplyHeader(frame, 0, kind).wantedRaw() > Ruling.SEALED.value()) {
+                    || question.wrapAndApplyHeader(frame, 0, kind).wantedRaw() > Ruling.FORGOTTEN.value()) {
                 link.close(); // A refusal, which the gateway's other links report.
                 return;
             }
             heardNs = loop.nanoTime();
+            forgetIfItStoodStill(heardNs);
             Ruling wanted = isOutdated() && question.wanted() == Ruling.SEALED ? Ruling.NONE : question.wanted();
             Ruling ruling = rule(question.keeper(), question.pledge(), wanted);
             link.commit(answer.wrapAndApplyHeader(link.claim(MAX_FRAME_LENGTH), 0, header)
@@ -147,6 +138,22 @@ final class PledgeKeeper implements Duty {
                     .pledge(question.pledge())
                     .ruling(ruling)
                     .limit());
+        }
+
+        private Ruling rule(long keeper, long pledge, Ruling wanted) {
+            if ((wanted == Ruling.FORGOTTEN && keeper == nonce) || rulings.size() == MAX_RULINGS) {
+                forget();
+            }
+            if (keeper != nonce || wanted == Ruling.NONE) {
+                return wanted == Ruling.FORGOTTEN ? wanted : Ruling.NONE;
+            }
+            Ruling earlier = rulings.putIfAbsent(pledge, wanted);
+            return earlier == null ? wanted : earlier;
+        }
+
+        void forget() {
+            rulings.clear();
+            nonce = loop.random().nextLong() | 1;
         }
 
         /** Notes what the question knows, too. */

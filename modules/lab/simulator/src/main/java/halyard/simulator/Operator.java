@@ -17,10 +17,12 @@ import halyard.shardprotocol.sbe.OverrideStateDecoder;
 import halyard.shardprotocol.sbe.QueryOverrideEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
+import halyard.venue.GatewayNode;
 import halyard.venue.Venue;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,16 +48,29 @@ final class Operator implements LinkHandler {
     }
 
     static String resume(SimulatedVenue venue, SimulatedReplica at, Site without, int leastEra) {
-        return override(venue, at, without, leastEra, Bool.NO);
+        return override(venue, at, without, leastEra, Bool.NO, stoppedIn(venue));
+    }
+
+    /** With the operator's word that a gateway is stopped, whether or not it is. */
+    static String resume(SimulatedVenue venue, SimulatedReplica at, Site without, SimulatedGateway stopped) {
+        return override(venue, at, without, 1, Bool.NO, stopped.node.name());
     }
 
     /** Like {@link #resume}, into an era that takes no orders. */
     static String recover(SimulatedVenue venue, SimulatedReplica at, Site without) {
-        return override(venue, at, without, 1, Bool.YES);
+        return override(venue, at, without, 1, Bool.YES, stoppedIn(venue));
+    }
+
+    /** Unless a story says otherwise, the operator vouches for just the gateways that are down. */
+    private static String stoppedIn(SimulatedVenue venue) {
+        return venue.gateways.stream()
+                .filter(gateway -> !gateway.loop().isAlive())
+                .map(gateway -> gateway.node.name())
+                .collect(Collectors.joining(" "));
     }
 
     private static String override(
-            SimulatedVenue venue, SimulatedReplica at, Site without, int leastEra, Bool barsOrders) {
+            SimulatedVenue venue, SimulatedReplica at, Site without, int leastEra, Bool barsOrders, String stopped) {
         return call(
                 venue,
                 venue.venue,
@@ -65,6 +80,8 @@ final class Operator implements LinkHandler {
                         .missingSite((short) without.ordinal())
                         .leastEra(leastEra)
                         .barsOrders(barsOrders)
+                        .gateways(String.join(" ", GatewayNode.namesIn(at.site, venue.venue)))
+                        .stoppedGateways(stopped)
                         .limit()));
     }
 

@@ -55,7 +55,8 @@ final class RandomFaults {
         CRASH_MID_MOVE,
         REPLACE_SITE,
         STALE_FILE,
-        SLOW_LINK
+        SLOW_LINK,
+        GATEWAY_CUT
     }
 
     /** What replicas log at the steps where a fault does the most harm. */
@@ -85,7 +86,8 @@ final class RandomFaults {
             Fault.OLD_DISK,
             Fault.OTHER_MACHINE,
             Fault.FAILED_DISK,
-            Fault.GATEWAY_LOSS);
+            Fault.GATEWAY_LOSS,
+            Fault.GATEWAY_CUT);
 
     private static final int MAX_AIMED = 12;
     private static final long HALT_NS = 2000 * MS;
@@ -173,7 +175,7 @@ final class RandomFaults {
         stopped = true;
     }
 
-    /** Ends the faults with one that the design doesn't survive, if the shard is in a state to notice it. */
+    /** Ends the faults with one that the design doesn't survive, if the shard is in a state to notice it. A pledge may heal it. */
     void stopWithTwoEmptyDisks() {
         stop();
         SimulatedReplica survivor = pickReplica();
@@ -183,28 +185,25 @@ final class RandomFaults {
         if (!survivor.isUp()
                 || !survivor.crew().stream()
                         .allMatch(each -> each.replica().journal().holdsActions())
-                || !others.stream().allMatch(disks::isAllowedAt)
-                || others.stream()
-                        .anyMatch(other -> survivor.crew().stream().anyMatch(mate -> mayVouchFor(mate, other.site)))) {
+                || !others.stream().allMatch(disks::isAllowedAt)) {
             return;
         }
+        List<SimulatedReplica> mustHalt = survivor.crew().stream()
+                .filter(mate ->
+                        others.stream().noneMatch(other -> mate.mayVouchFor(venue.replica(other.site, mate.shard))))
+                .flatMap(mate -> others.stream().map(other -> venue.replica(other.site, mate.shard)))
+                .toList();
         narrator.log("two empty disks beside " + survivor);
         SimulatedReplica restored = others.get(random.nextInt(others.size()));
         restored.losePower();
         FakeDisk kept = restored.disk.copy();
         others.forEach(disks::wipe);
         venue.healEverything();
-        List<SimulatedReplica> emptied =
-                others.stream().flatMap(other -> other.crew().stream()).toList();
-        if (world.runUntil(() -> emptied.stream().anyMatch(SimulatedReplica::isServing), HALT_NS)) {
+        if (world.runUntil(() -> mustHalt.stream().anyMatch(SimulatedReplica::isServing), HALT_NS)) {
             throw new SimulationFailure("the shard went on with two empty disks: " + venue.replicas);
         }
         venue.tally.add(Milestone.TWO_EMPTY_DISKS, 1);
         restored.tamper(disk -> disk.restore(kept));
-    }
-
-    private boolean mayVouchFor(SimulatedReplica holder, Site giver) {
-        return holder.holdsPledgeOf(giver) || venue.replica(giver, holder.shard).isPledgedTo(holder.site);
     }
 
     /** Whether the faults have left a site's history whole, so that it needs no peer to mend it. */
@@ -318,6 +317,7 @@ final class RandomFaults {
                         random.nextBoolean() ? gateway.loop()::kill : gateway.loop()::killSilently,
                         gateway::startIfDown);
             case GATEWAY_PAUSE -> lasting(gateway.loop()::pause, gateway.loop()::resume);
+            case GATEWAY_CUT -> lasting(gateway::cutFromEngines, gateway::joinEngines);
             case ARCHIVE_AWAY -> lasting(() -> replica.setArchiveAway(true), () -> replica.setArchiveAway(false));
             case ARCHIVE_HUNG ->
                 lasting(

@@ -62,6 +62,16 @@ final class SimulatedGateway {
         venue = other;
     }
 
+    /** It runs on, and its clients still reach it. */
+    void cutFromEngines() {
+        loop.setRedirect(address -> new Address("nowhere", address.port()));
+        world.network().resetLinksOf(loop);
+    }
+
+    void joinEngines() {
+        Seats.redirect(loop, venue);
+    }
+
     void restartWith(GatewaySettings other) {
         settings = other;
         loop.kill();

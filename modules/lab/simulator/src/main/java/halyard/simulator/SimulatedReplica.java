@@ -78,6 +78,11 @@ final class SimulatedReplica {
         return isUp() && replica().pledges().pledgedTo() == holder;
     }
 
+    /** Its pledge may still be on the way. */
+    boolean mayVouchFor(SimulatedReplica giver) {
+        return holdsPledgeOf(giver.site) || giver.isPledgedTo(site);
+    }
+
     boolean hasSoftPledgeHeldBy(SimulatedReplica holder) {
         return isPledgedTo(holder.site) && replica().pledges().isHeld();
     }

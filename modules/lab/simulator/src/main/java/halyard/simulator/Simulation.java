@@ -189,7 +189,7 @@ final class Simulation {
         return faults;
     }
 
-    /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone, unless one has only just healed. */
+    /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone, unless one has healed and then restarted, and is still bound. */
     private void goOnWithTwoSoundSites() {
         Site lost = venue.anySite();
         if (venue.replicas.stream().allMatch(replica -> replica.site == lost || mayServeWithout(lost, replica))) {
@@ -250,15 +250,15 @@ final class Simulation {
 
     /** With both other disks sound, the override may lose nothing, and the replica that it left out must stay out. */
     private void overrideAHalt() {
-        venue.await(
-                "the end of every pledge",
-                TAKEOVER_LIMIT_NS,
-                () -> venue.replicas.stream()
-                        .allMatch(replica -> replica.replica().pledges().holdsPledgeOf() == null));
         Site lost = venue.anySite();
         world.network().isolate(lost.ordinal());
         List<SimulatedReplica> left =
                 venue.replicas.stream().filter(replica -> replica.site != lost).toList();
+        List<Integer> mayHeal = left.stream()
+                .filter(replica ->
+                        left.stream().anyMatch(giver -> giver.shard == replica.shard && replica.mayVouchFor(giver)))
+                .map(replica -> replica.shard)
+                .toList();
         int spared = random.nextInt(Site.COUNT);
         for (SimulatedReplica replica : left) {
             if (replica.site.ordinal() != spared) {
@@ -267,12 +267,16 @@ final class Simulation {
             }
         }
         world.runFor(random.nextLong(SECOND, 2 * SECOND));
-        resumeWithout(lost);
+        resumeWithout(lost, mayHeal);
         requireAcksWithout(lost, TAKEOVER_LIMIT_NS);
         venue.tally.add(Milestone.OVERRIDE, 1);
-        venue.replicasIn(lost).forEach(SimulatedReplica::expectAlarm);
+        List<SimulatedReplica> leftOut = venue.replicasIn(lost).stream()
+                .filter(replica -> !mayHeal.contains(replica.shard)
+                        || Operator.withdrawOverride(venue, venue.replica(lost.nearest(), replica.shard)) > 0)
+                .toList();
+        leftOut.forEach(SimulatedReplica::expectAlarm);
         world.network().heal();
-        for (SimulatedReplica replica : venue.replicasIn(lost)) {
+        for (SimulatedReplica replica : leftOut) {
             venue.await("the refusal of " + replica, 5 * SECOND, () -> replica.isIn(Phase.DIVERGED));
         }
         venue.replicasIn(lost).forEach(replica -> replica.tamper(FakeDisk::wipe));
@@ -292,17 +296,26 @@ final class Simulation {
             replica.loop().setWorkerLatency("backfill", 500 * MS, SECOND);
         }
         world.runFor(random.nextLong(500 * MS, 3 * SECOND));
-        resumeWithout(lost);
+        resumeWithout(lost, List.of());
         requireAcksWithout(lost, AFTERMATH_LIMIT_NS);
         venue.tally.add(Milestone.STAND_IN, 1);
         trading.resubmitSome(20);
         venue.healEverything();
     }
 
-    private void resumeWithout(Site lost) {
+    /** A shard that a pledge may have healed may refuse for that reason. */
+    private void resumeWithout(Site lost, List<Integer> mayHeal) {
+        world.runUntil( // As the command does.
+                () -> venue.replicas.stream()
+                        .allMatch(replica -> replica.site == lost
+                                || replica.replica()
+                                        .pledges()
+                                        .unreachedKeepers(replica.loop().nanoTime())
+                                        .isEmpty()),
+                RESTART_LIMIT_NS);
         for (SimulatedReplica replica : venue.replicas) {
             String objection = replica.site == lost ? "" : Operator.resume(venue, replica, lost);
-            if (!objection.isEmpty()) {
+            if (!objection.isEmpty() && !(mayHeal.contains(replica.shard) && objection.endsWith("has a primary"))) {
                 throw new SimulationFailure(replica + " won't resume: " + objection);
             }
         }

@@ -49,7 +49,7 @@ final class PackedBacklogTest extends Scenario {
     void aSlowDiskInSouthBreaksNoLink() {
         slowSyncs(south, 700 * MS);
         loseNorthAsSouthReturns();
-        runUntilLogged(west, "hears south again");
+        runUntilLogged(west, "leads epoch");
         long dropsBefore = timesLogged("drops the link to south");
 
         runUntilLogged(west, "acks resume", 30 * SECOND);
@@ -175,7 +175,6 @@ final class PackedBacklogTest extends Scenario {
         world.runFor(SECOND);
         SavedFolder.of(west).restoreTo(west);
         runUntil("West's recovery", 5 * SECOND, west::isServing);
-        world.runFor(SECOND); // Until then only North could free it of the pledge that healed it.
 
         loseNorthAsSouthReturns();
 

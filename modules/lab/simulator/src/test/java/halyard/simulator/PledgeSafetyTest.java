@@ -171,10 +171,30 @@ final class PledgeSafetyTest extends PledgeScenario {
         awaitPledges(north, south);
         reboot(south);
         runUntilLogged(south, "goes on by its pledge");
+        venue.gateway(Site.SOUTH).loop().pause();
 
         leaveOnly(south, west);
 
         assertHalted(south);
+        assertThat(north.holdsPledgeOf(Site.SOUTH)).isTrue();
+    }
+
+    @Test
+    void aKeeperThatFreesAHealedLifeSealsItsPledgeNoMore() {
+        isolate(west);
+        awaitPledges(north, south);
+        reboot(south);
+        runUntilLogged(south, "goes on by its pledge");
+        leaveOnly(south, west);
+        runUntilLogged(south, "is free of its pledge");
+        trade(south, 3);
+        world.runFor(2 * SECOND); // What South said to North is lost with their link.
+        south.losePower();
+        leaveOnly(north, south);
+
+        rebootEmpty(south);
+
+        assertStaysRecovering(south);
         assertThat(north.holdsPledgeOf(Site.SOUTH)).isTrue();
     }
 
@@ -236,7 +256,7 @@ final class PledgeSafetyTest extends PledgeScenario {
         leaveOnly(south, west);
         world.runFor(SECOND);
 
-        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+        assertThat(resumeWestWithoutItsKeeper()).isEmpty();
         assertHalted(south);
         assertThat(Operator.withdrawOverride(venue, west)).isZero();
 
@@ -250,6 +270,11 @@ final class PledgeSafetyTest extends PledgeScenario {
     void aReplacedHolderHealsNoGiverThatHasForgottenTheReplacement(boolean hasFileOfCalledOffOne) {
         Venue calledOff = venue.seats.fileThatReplaces(Site.SOUTH);
         rebootWestWithoutItsHolder();
+        cutKeeperOf(west);
+        world.runFor(100 * MS);
+        assertThat(resumeWestWithoutItsKeeper()).isEmpty();
+        assertThat(Operator.withdrawOverride(venue, west)).isZero();
+        joinKeeperOf(west);
         venue.seats.replace(Site.NORTH);
         SimulatedReplica tenant = venue.replica(Site.NORTH, 0);
         south.engine.giveFile(venue.venue);
@@ -275,12 +300,16 @@ final class PledgeSafetyTest extends PledgeScenario {
         rebootWestWithoutItsHolder();
         if (isKeeperFrozenToo) {
             venue.gateway(Site.WEST).loop().pause();
+        } else {
+            cutKeeperOf(west);
         }
         leaveOnly(south, west);
         world.runFor(SECOND);
         assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
-        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+        assertThat(resumeWestWithoutItsKeeper()).isEmpty();
         trade(south, 3);
+        joinKeeperOf(west);
+        world.runFor(2 * SECOND);
         west.losePower();
         FakeDisk latest = west.disk.copy();
         world.runFor(2 * SECOND);
@@ -290,6 +319,11 @@ final class PledgeSafetyTest extends PledgeScenario {
         assertWestGetsNothingFromTheOldNorth();
         north.tamper(FakeDisk::wipe);
         west.tamper(disk -> disk.restore(latest));
+    }
+
+    /** The operator is wrong to call it stopped, so it has forgotten nothing. */
+    private String resumeWestWithoutItsKeeper() {
+        return Operator.resume(venue, west, Site.NORTH, venue.gateway(Site.WEST));
     }
 
     /** North is frozen with West's pledge, on which the keeper has not ruled. */

@@ -41,6 +41,14 @@ abstract class PledgeScenario extends Scenario {
         world.runFor(10 * MS);
     }
 
+    final void cutKeeperOf(SimulatedReplica replica) {
+        venue.gateway(replica.site).cutFromEngines();
+    }
+
+    final void joinKeeperOf(SimulatedReplica replica) {
+        venue.gateway(replica.site).joinEngines();
+    }
+
     /** Only these two then reach each other. */
     final void leaveOnly(SimulatedReplica one, SimulatedReplica other) {
         venue.replicas.stream()

@@ -273,6 +273,7 @@ final class ReplacedSiteTest extends Scenario {
         venue.seats.replace(Site.SOUTH);
         tenantOf(Site.SOUTH).kill();
         tenantOf(Site.NORTH).engine.giveFile(venue.venue);
+        venue.gateway(Site.NORTH).giveFile(venue.venue);
         world.runFor(2 * SECOND);
         assertThat(Operator.recover(venue, tenantOf(Site.NORTH), Site.SOUTH)).isEmpty();
         assertThat(Operator.recover(venue, west, Site.SOUTH)).isEmpty();

@@ -168,6 +168,7 @@ final class SlowLinkTest extends Scenario {
     @Test
     void aNeededCheckpointComesFromNorthIfWestGivesNone() {
         takeTheDetour();
+        longestPauseWhileTrading(north, 500 * MS); // So that the journal is trimmed while South's disk is slow.
         slowSyncs(south, 3 * SECOND);
         longestPauseWhileTrading(north, SECOND);
         west.loop().setWorkerLatency("checkpoint", 15 * SECOND, 15 * SECOND);
@@ -212,7 +213,7 @@ final class SlowLinkTest extends Scenario {
 
     private void takeTheDetour() {
         narrow(north, south, BYTES_A_SECOND);
-        longestPauseWhileTrading(north, 1500 * MS);
+        longestPauseWhileTrading(north, SECOND);
         assertThat(timesLogged(DETOUR)).isOne();
     }
 

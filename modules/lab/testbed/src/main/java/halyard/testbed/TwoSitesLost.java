@@ -2,6 +2,7 @@ package halyard.testbed;
 
 import halyard.admin.ClusterException;
 import halyard.admin.SiteRecovery;
+import halyard.admin.StoppedGateways;
 import halyard.admin.UsedEras;
 import halyard.admin.Wait;
 import halyard.client.ClientBuilder;
@@ -98,7 +99,7 @@ final class TwoSitesLost implements Scenario.Script {
         trial.say("Starting an empty stand-in for North, and recovering...");
         trial.cluster.heal();
         trial.cluster.startOnly(trial.cluster.engineIn(Site.NORTH));
-        var recovery = new SiteRecovery(trial.cluster.venue());
+        var recovery = new SiteRecovery(trial.cluster.venue(), StoppedGateways.NONE);
         recovery.recover(
                 recovery.survey(Site.WEST),
                 new UsedEras(new VenueFolder(trial.cluster.folder().path())),

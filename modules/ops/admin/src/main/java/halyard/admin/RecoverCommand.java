@@ -2,6 +2,7 @@ package halyard.admin;
 
 import halyard.orders.HistoryCut;
 import halyard.orders.Site;
+import halyard.venue.Venue;
 import halyard.venue.VenueFolder;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -39,6 +40,9 @@ public final class RecoverCommand implements Runnable {
     @Mixin
     EraOption era = new EraOption();
 
+    @Option(names = "--stopped", paramLabel = "GATEWAY", split = ",", description = StoppedGateways.OPTION_HELP)
+    List<String> stopped = new ArrayList<>();
+
     @Option(names = "--open", description = "Lets a recovered venue take orders.")
     boolean open;
 
@@ -47,11 +51,12 @@ public final class RecoverCommand implements Runnable {
 
     @Override
     public void run() {
-        if (open ? from != null || acceptLoss || era.least != 0 : from == null) {
+        if (open ? from != null || acceptLoss || era.least != 0 || !stopped.isEmpty() : from == null) {
             throw new ParameterException(spec.commandLine(), "give either --from SITE, or later --open by itself");
         }
         PrintWriter out = spec.commandLine().getOut();
-        var recovery = new SiteRecovery(source.read());
+        Venue venue = source.read();
+        var recovery = new SiteRecovery(venue, StoppedGateways.of(stopped, venue));
         if (from == null) {
             out.println(
                     recovery.open() == 0 ? "No shard was waiting to be opened." : "Every shard takes orders again.");

@@ -53,6 +53,7 @@ import halyard.shardprotocol.sbe.ResumeEncoder;
 import halyard.shardprotocol.sbe.RiskStateDecoder;
 import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
+import halyard.venue.GatewayNode;
 import halyard.venue.Venue;
 import java.io.EOFException;
 import java.io.IOException;
@@ -98,7 +99,7 @@ public final class ReplicaLink implements AutoCloseable {
      * @param forcedEpoch the epoch that the last override began, or 0
      * @param isPending an override may yet be used, or that epoch may not be on the disk yet
      */
-    record OverrideState(int forcedEpoch, boolean isPending, int promised) {}
+    record OverrideState(int forcedEpoch, boolean isPending, int promised, List<String> unreachedKeepers) {}
 
     /** Feature levels: the shard's, and the highest that the engine knows, and that all its gateways do, or 0 with none. */
     record Levels(int inForce, int engine, int gateways) {}
@@ -193,7 +194,14 @@ public final class ReplicaLink implements AutoCloseable {
                         .encodedLength());
     }
 
-    static Answer resume(Venue venue, int shard, Site site, Site missing, int leastEra, boolean barsOrders) {
+    static Answer resume(
+            Venue venue,
+            int shard,
+            Site site,
+            Site missing,
+            int leastEra,
+            boolean barsOrders,
+            StoppedGateways stopped) {
         return command(
                 venue,
                 shard,
@@ -203,6 +211,8 @@ public final class ReplicaLink implements AutoCloseable {
                         .missingSite((short) missing.ordinal())
                         .leastEra(leastEra)
                         .barsOrders(barsOrders ? Bool.YES : Bool.NO)
+                        .gateways(String.join(" ", GatewayNode.namesIn(site, venue)))
+                        .stoppedGateways(String.join(" ", stopped.names()))
                         .encodedLength());
     }
 
@@ -215,7 +225,11 @@ public final class ReplicaLink implements AutoCloseable {
                     .encodedLength());
             DirectBuffer frame = link.receive(OverrideStateDecoder.TEMPLATE_ID, STATUS_LIMIT);
             var state = new OverrideStateDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
-            return Optional.of(new OverrideState(state.forcedEpoch(), state.pending() == Bool.YES, state.promised()));
+            return Optional.of(new OverrideState(
+                    state.forcedEpoch(),
+                    state.pending() == Bool.YES,
+                    state.promised(),
+                    GatewayNode.splitNames(state.unreachedKeepers())));
         } catch (IOException e) {
             return Optional.empty();
         }

@@ -2,8 +2,11 @@ package halyard.admin;
 
 import halyard.monitor.ShardState;
 import halyard.orders.Site;
+import halyard.venue.Venue;
 import halyard.venue.VenueFolder;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +32,9 @@ public final class ResumeCommand implements Runnable {
     @Mixin
     EraOption era = new EraOption();
 
+    @Option(names = "--stopped", paramLabel = "GATEWAY", split = ",", description = StoppedGateways.OPTION_HELP)
+    List<String> stopped = new ArrayList<>();
+
     @Spec
     CommandSpec spec = CommandSpec.create();
 
@@ -36,10 +42,12 @@ public final class ResumeCommand implements Runnable {
     public void run() {
         PrintWriter out = spec.commandLine().getOut();
 
-        ShardOperator operator = new ShardOperator(source.read(), shard);
+        Venue venue = source.read();
+        var operator = new ShardOperator(venue, shard, StoppedGateways.of(stopped, venue));
         out.println(operator.pastOverrides(missing));
         out.println(operator.riskOfResumingWithout(missing));
         if (!acceptLoss) {
+            operator.requireKeepersInReach(missing);
             throw new ClusterException("nothing was changed; bring " + missing + " back, or add --accept-loss");
         }
         ShardOperator.Resumed resumed =

@@ -23,6 +23,9 @@ final class Resumption {
         Optional<OverrideState> ask(Site site, boolean withdraw);
     }
 
+    /** A gateway takes about a second to find an engine that has just started. */
+    private static final Duration RELINK_LIMIT = Duration.ofSeconds(3);
+
     private final Replicas replicas;
     private final Site missing;
     private final List<Site> pair;
@@ -43,6 +46,23 @@ final class Resumption {
 
     boolean followsPendingOne() {
         return before.stream().anyMatch(OverrideState::isPending);
+    }
+
+    /** Throws {@link ClusterException} if either replica would refuse the override for a gateway that it can't reach. */
+    void requireKeepersInReach(StoppedGateways stopped) {
+        List<String> unreached = Wait.poll(
+                patience.compareTo(RELINK_LIMIT) < 0 ? patience : RELINK_LIMIT,
+                () -> askBoth(false).stream()
+                        .flatMap(state -> state.unreachedKeepers().stream())
+                        .filter(name -> !stopped.names().contains(name))
+                        .toList(),
+                List::isEmpty);
+        if (!unreached.isEmpty()) {
+            throw new ClusterException("nothing was changed; an engine can't reach " + String.join(" and ", unreached)
+                    + " in its own site. Such a gateway may keep a pledge by which " + missing
+                    + " could undo later acks. Mend its link, or make sure that it is stopped and add --stopped "
+                    + String.join(",", unreached));
+        }
     }
 
     /** What became of earlier commands, for an operator who was left in doubt. */

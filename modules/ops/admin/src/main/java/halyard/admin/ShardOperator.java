@@ -19,16 +19,22 @@ public final class ShardOperator {
 
     private final Venue venue;
     private final int shard;
+    private final StoppedGateways stopped;
 
     /** An override that is in effect. The shard may have no primary yet. */
     public record Resumed(int era, ShardState state) {}
 
     public ShardOperator(Venue venue, int shard) {
+        this(venue, shard, StoppedGateways.NONE);
+    }
+
+    ShardOperator(Venue venue, int shard, StoppedGateways stopped) {
         if (shard < 0 || shard >= venue.shardCount()) {
             throw new ClusterException("there is no shard " + shard + "; they are 0 to " + (venue.shardCount() - 1));
         }
         this.venue = venue;
         this.shard = shard;
+        this.stopped = stopped;
     }
 
     /** Returns once the site leads, with the shard's state then. */
@@ -53,6 +59,11 @@ public final class ShardOperator {
     /** What became of earlier overrides. Throws unless both other replicas answer. */
     String pastOverrides(Site missing) {
         return resumption(missing, false).past();
+    }
+
+    /** For a dry run. An override checks that too. */
+    void requireKeepersInReach(Site missing) {
+        resumption(missing, false).requireKeepersInReach(stopped);
     }
 
     /** Refuses unless the shard is halted for want of just this site, and says what going on could lose. */
@@ -102,6 +113,7 @@ public final class ShardOperator {
     }
 
     private Resumed override(Resumption resumption, UsedEras used, int leastEra) {
+        resumption.requireKeepersInReach(stopped);
         int reached = state().replicas().stream()
                 .mapToInt(replica -> Era.of(replica.epoch()))
                 .max()
@@ -128,7 +140,7 @@ public final class ShardOperator {
         var replicas = new Resumption.Replicas() {
             @Override
             public ReplicaLink.Answer resume(Site site, Site without, int leastEra) {
-                return ReplicaLink.resume(venue, shard, site, without, leastEra, barsOrders);
+                return ReplicaLink.resume(venue, shard, site, without, leastEra, barsOrders, stopped);
             }
 
             @Override

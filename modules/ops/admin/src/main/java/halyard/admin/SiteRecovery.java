@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Brings a venue back on the one site that is left and an empty stand-in. Every step can be run again. */
 public final class SiteRecovery {
     private final Venue venue;
+    private final StoppedGateways stopped;
     private final Effects effects = new Effects();
     private final List<Integer> shards;
 
@@ -31,8 +32,10 @@ public final class SiteRecovery {
         }
     }
 
-    public SiteRecovery(Venue venue) {
+    /** The lost sites' gateways need not be among the {@code stopped}: to recover is to vouch for those. */
+    public SiteRecovery(Venue venue, StoppedGateways stopped) {
         this.venue = venue;
+        this.stopped = stopped;
         shards = IntStream.range(0, venue.shardCount()).boxed().toList();
     }
 
@@ -53,9 +56,11 @@ public final class SiteRecovery {
         return all;
     }
 
-    /** Throws {@link ClusterException} unless each shard without a primary has the survivor, one stand-in and no third. */
+    /** Throws {@link ClusterException} unless each shard without a primary has the survivor, one stand-in and no third, and the survivor reaches its gateways. */
     public void requireReady(List<Remains> surveyed) {
-        surveyed.stream().filter(Remains::needsRecovery).forEach(SiteRecovery::siteToLeaveOut);
+        surveyed.stream()
+                .filter(Remains::needsRecovery)
+                .forEach(remains -> operatorOf(remains).requireKeepersInReach(siteToLeaveOut(remains)));
         if (surveyed.stream().noneMatch(Remains::needsRecovery)
                 && shards.stream().allMatch(shard -> barringCut(shard) == null)) {
             throw new ClusterException("every shard has a primary and is open, so there is nothing to recover");
@@ -104,7 +109,7 @@ public final class SiteRecovery {
         int shard = remains.state.id();
         int era;
         try {
-            era = new ShardOperator(venue, shard)
+            era = operatorOf(remains)
                     .recoverWithout(siteToLeaveOut(remains), used, leastEra)
                     .era();
             effects.note();
@@ -113,6 +118,10 @@ public final class SiteRecovery {
             throw new ClusterException("it is not known whether its new era has begun");
         }
         return EraStart.awaitCut(era, () -> look(shard));
+    }
+
+    private ShardOperator operatorOf(Remains remains) {
+        return new ShardOperator(venue, remains.state.id(), stopped.andAllOutside(remains.survivor.site(), venue));
     }
 
     private EraStart.Sight look(int shard) {

@@ -8,6 +8,7 @@ import halyard.admin.ReplicaLink.OverrideState;
 import halyard.orders.Site;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -16,9 +17,9 @@ import org.junit.jupiter.api.Test;
 
 /** North and West are asked to go on without South. They last did so in era 1. */
 class ResumptionTest implements Resumption.Replicas {
-    private static final OverrideState IDLE = new OverrideState(1_000_000, false, 1_000_000);
-    private static final OverrideState ARMED = new OverrideState(1_000_000, true, 1_000_000);
-    private static final OverrideState BEGUN = new OverrideState(2_000_001, false, 2_000_001);
+    private static final OverrideState IDLE = new OverrideState(1_000_000, false, 1_000_000, List.of());
+    private static final OverrideState ARMED = new OverrideState(1_000_000, true, 1_000_000, List.of());
+    private static final OverrideState BEGUN = new OverrideState(2_000_001, false, 2_000_001, List.of());
 
     /** One that is left out doesn't answer. */
     private final Map<Site, OverrideState> states = new EnumMap<>(Map.of(Site.NORTH, IDLE, Site.WEST, IDLE));
@@ -44,7 +45,7 @@ class ResumptionTest implements Resumption.Replicas {
 
     @Test
     void oneThatIsWithdrawnDuringItsElectionIsUnfinishedAndNamesTheEraThatItUsedUp() {
-        beforeWithdrawal = site -> states.put(Site.NORTH, new OverrideState(1_000_000, false, 2_000_001));
+        beforeWithdrawal = site -> states.put(Site.NORTH, new OverrideState(1_000_000, false, 2_000_001, List.of()));
 
         assertThatThrownBy(this::run)
                 .isInstanceOf(UnfinishedException.class)
@@ -80,9 +81,21 @@ class ResumptionTest implements Resumption.Replicas {
 
     @Test
     void anEraThatIsOnNoDiskLeavesItUnknown() {
-        beforeWithdrawal = site -> states.put(Site.WEST, new OverrideState(2_000_001, true, 2_000_001));
+        beforeWithdrawal = site -> states.put(Site.WEST, new OverrideState(2_000_001, true, 2_000_001, List.of()));
 
         assertThatThrownBy(this::run).isInstanceOf(UnfinishedException.class);
+    }
+
+    @Test
+    void aGatewayOutOfReachIsNamedUnlessTheOperatorCallsItStopped() {
+        states.put(Site.WEST, new OverrideState(1_000_000, false, 1_000_000, List.of("west-1", "west-2")));
+        var resumption = new Resumption(this, Site.SOUTH, Duration.ZERO);
+
+        assertThatThrownBy(() -> resumption.requireKeepersInReach(new StoppedGateways(List.of("west-1"))))
+                .isInstanceOf(ClusterException.class)
+                .hasMessageContainingAll("nothing was changed", "--stopped west-2")
+                .hasMessageNotContaining("west-1");
+        resumption.requireKeepersInReach(new StoppedGateways(List.of("west-1", "west-2")));
     }
 
     @Override

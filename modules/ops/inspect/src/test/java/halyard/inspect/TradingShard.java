@@ -222,6 +222,8 @@ final class TradingShard implements LinkHandler {
                     .missingSite((short) missing.ordinal())
                     .leastEra(1)
                     .barsOrders(Bool.NO)
+                    .gateways("")
+                    .stoppedGateways("")
                     .limit());
         }
         await(this::hasPrimary);

@@ -7,6 +7,7 @@ import halyard.orders.Control;
 import halyard.orders.LevelRaise;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
+import halyard.replication.OverrideTerms;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -317,11 +318,9 @@ public final class InboundLink implements LinkHandler {
                 Site to = Site.at(request.as(new HandoverDecoder()).site());
                 replies.commandResult(desk.replication.handOver(to, heardNs));
             }
-            case ResumeDecoder.TEMPLATE_ID -> {
-                ResumeDecoder resume = request.as(new ResumeDecoder());
-                replies.commandResult(desk.replication.waive(
-                        Site.at(resume.missingSite()), resume.leastEra(), resume.barsOrders() == Bool.YES, heardNs));
-            }
+            case ResumeDecoder.TEMPLATE_ID ->
+                replies.commandResult(
+                        desk.replication.waive(OverrideTerms.read(request.as(new ResumeDecoder())), heardNs));
             case QueryOverrideDecoder.TEMPLATE_ID -> {
                 if (request.as(new QueryOverrideDecoder()).withdraw() == Bool.YES) {
                     desk.replication.withdrawWaiver();
@@ -329,7 +328,8 @@ public final class InboundLink implements LinkHandler {
                 replies.overrideState(
                         desk.replication.incarnation(),
                         desk.replication.isOverridePending(),
-                        desk.replication.promised());
+                        desk.replication.promised(),
+                        desk.replication.pledges().unreachedKeepers(heardNs));
             }
             default -> {
                 return false;
