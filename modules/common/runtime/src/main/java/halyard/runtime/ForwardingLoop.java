@@ -60,6 +60,11 @@ public interface ForwardingLoop extends Loop {
     }
 
     @Override
+    default LooseWorker looseWorker(String name, boolean isPrompt, Runnable onEnded) {
+        return loop().looseWorker(name, isPrompt, onEnded);
+    }
+
+    @Override
     default Loop spawn(String name, Function<Loop, Duty> dutyFactory) {
         return loop().spawn(name, dutyFactory);
     }

@@ -51,6 +51,15 @@ public interface Loop {
     }
 
     /**
+     * A helper thread for a loop that moves between threads. Any of those may call this. A runtime with real threads overrides it.
+     *
+     * @param onEnded hears, on any thread, that there are jobs to finish
+     */
+    default LooseWorker looseWorker(String name, boolean isPrompt, Runnable onEnded) {
+        return new QueuedSequels(isPrompt ? promptWorker(name) : worker(name), onEnded);
+    }
+
+    /**
      * Starts a second loop, which shares this one's log and fate: if either stops, both do. The factory runs as that
      * loop, and this call waits for it. The two talk through {@link Mailbox}es.
      */

@@ -47,6 +47,9 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private final LoopMeter meter;
     private final Links links = new Links(this);
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
+    /** Those that aren't loose. */
+    private final List<ThreadWorker> ownWorkers = new CopyOnWriteArrayList<>();
+
     private final AtomicBoolean woken = new AtomicBoolean();
     private final AtomicReference<Function<Loop, Duty>> factory = new AtomicReference<>();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
@@ -228,8 +231,19 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         return worker;
     }
 
+    @Override
+    public LooseWorker looseWorker(String workerName, boolean isPrompt, Runnable onEnded) {
+        return startWorker(workerName, isPrompt ? Scheduler::wakePromptly : Cores::stepAside, onEnded);
+    }
+
     private Worker startWorker(String workerName, Runnable first) {
-        ThreadWorker worker = new ThreadWorker(this, name + "-" + workerName);
+        ThreadWorker worker = startWorker(workerName, first, this::wake);
+        ownWorkers.add(worker);
+        return worker;
+    }
+
+    private ThreadWorker startWorker(String workerName, Runnable first, Runnable onEnded) {
+        ThreadWorker worker = new ThreadWorker(this, name + "-" + workerName, onEnded);
         workers.add(worker);
         worker.start();
         worker.run(first, () -> {});
@@ -440,8 +454,8 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     }
 
     private long finishTurn(Duty duty) {
-        for (int i = 0; i < workers.size(); i++) {
-            workers.get(i).finishJobs();
+        for (int i = 0; i < ownWorkers.size(); i++) {
+            ownWorkers.get(i).finishJobs();
         }
         runWaitingWork();
         sockets.doorkeeper().review();

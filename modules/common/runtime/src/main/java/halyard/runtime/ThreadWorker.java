@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link Worker} on its own thread. Jobs form one chain: the loop adds at its tail, the thread walks along it, and
  * the loop follows behind to finish and reuse them. So it takes no lock, and allocates only when the chain grows.
  */
-final class ThreadWorker implements Worker {
+final class ThreadWorker implements LooseWorker {
     @SuppressWarnings("UnnecessaryLambda") // It fills the fields of a spare job.
     private static final Runnable NOTHING = () -> {};
 
@@ -21,6 +21,7 @@ final class ThreadWorker implements Worker {
 
     private final NettyLoop loop;
 
+    private final Runnable onEnded;
     private final Thread thread;
     private final ArrayDeque<Job> spare = new ArrayDeque<>();
     private Job lastQueued = new Job();
@@ -28,8 +29,9 @@ final class ThreadWorker implements Worker {
     private volatile Job lastRun = lastQueued;
     private volatile boolean asleep;
 
-    ThreadWorker(NettyLoop loop, String name) {
+    ThreadWorker(NettyLoop loop, String name, Runnable onEnded) {
         this.loop = loop;
+        this.onEnded = onEnded;
 
         thread = new Thread(this::serve, name);
         thread.setDaemon(true);
@@ -51,8 +53,8 @@ final class ThreadWorker implements Worker {
         }
     }
 
-    /** Runs, on the loop's thread, what follows each task that had ended when this call began. */
-    void finishJobs() {
+    @Override
+    public void finishJobs() {
         Job end = lastRun;
         while (lastFinished != end && loop.isRunning()) {
             Job previous = lastFinished;
@@ -82,7 +84,7 @@ final class ThreadWorker implements Worker {
             for (Job job = awaitAfter(lastRun); job != null; job = awaitAfter(job)) {
                 job.task.run();
                 lastRun = job;
-                loop.wake();
+                onEnded.run();
             }
         } catch (Throwable failure) {
             loop.fail(failure);

@@ -8,6 +8,7 @@ import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.runtime.SharedThreads;
 import halyard.runtime.Trunks;
 import halyard.venue.Venue;
 import java.util.List;
@@ -16,14 +17,21 @@ import java.util.function.LongConsumer;
 
 /**
  * The replicas that share one sequencer thread, and its {@link Trunks}. A wake-up or a packet costs as much as dozens of
- * actions, so they pay for each together. Each still has a matcher of its own.
+ * actions, so they pay for each together. Their matchers have {@link SharedThreads}.
  */
 public final class Crew {
     private final Venue venue;
     private final Site site;
     private final Trunks trunks;
+    private final SharedThreads matchers;
 
     public Crew(Venue venue, Site site, Loop loop) {
+        this(venue, site, loop, SharedThreads.LEAST_TURN_NS);
+    }
+
+    /** See {@link SharedThreads#SharedThreads}. */
+    public Crew(Venue venue, Site site, Loop loop, long leastMatcherTurnNs) {
+        matchers = new SharedThreads(loop, leastMatcherTurnNs);
         this.venue = venue;
         this.site = site;
         trunks = venue.waysOfEngine(site).on(loop);
@@ -31,7 +39,7 @@ public final class Crew {
 
     /** The loop to give a shard's replica. */
     public Loop loopOf(int shard) {
-        return new Labelled(trunks, "shard-" + shard);
+        return new Labelled(trunks, "shard-" + shard, matchers);
     }
 
     /** The loop under one that {@link #loopOf} gave. Any other is its own. */
@@ -51,7 +59,9 @@ public final class Crew {
             trunks.flush();
         };
         replicas.forEach(replica -> replica.join(trunks, beat));
+        matchers.start();
         return trunks.around(beganNs -> {
+            matchers.work(beganNs);
             long nowNs = beganNs;
             long deadlineNs = Long.MAX_VALUE;
             for (int i = 0; i < replicas.size(); i++) {
@@ -66,7 +76,7 @@ public final class Crew {
     }
 
     /** Keeps each shard's lines apart in the log. */
-    private record Labelled(Loop loop, String source) implements ForwardingLoop {
+    private record Labelled(Loop loop, String source, SharedThreads matchers) implements ForwardingLoop {
         @Override
         public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
             return loop.connect(address, maxFrameLength, handler);
@@ -79,7 +89,7 @@ public final class Crew {
 
         @Override
         public Loop spawn(String name, Function<Loop, Duty> dutyFactory) {
-            return loop.spawn(name, second -> dutyFactory.apply(new Labelled(second, source)));
+            return matchers.spawn(name, second -> dutyFactory.apply(new Labelled(second, source, matchers)));
         }
     }
 }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One engine's machine: a disk that lasts, and a process that comes and goes. Its shards are one {@link Crew}. */
 final class SimulatedEngine {
+    /** A turn takes no time here. Counted as this long, a few orders are heat enough to move matchers between threads. */
+    private static final long MATCHER_TURN_NS = 1_000_000;
+
     final EngineNode node;
     final FakeDisk disk;
     final List<SimulatedReplica> replicas;
@@ -125,7 +128,7 @@ final class SimulatedEngine {
     }
 
     private Duty open(Loop self) {
-        var crew = new Crew(file, node.site(), self);
+        var crew = new Crew(file, node.site(), self, MATCHER_TURN_NS);
         EngineProcess.prepareJournals(
                 file,
                 node,
