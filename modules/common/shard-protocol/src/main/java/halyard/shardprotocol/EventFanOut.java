@@ -8,6 +8,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.SparseLongs;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,11 @@ public final class EventFanOut {
     private long pieceOffset = NO_PIECE;
     private int pieceLength;
     private boolean isSorted;
+
+    // What all seats without topics get of the piece, once one has asked.
+    private final ExpandableArrayBuffer nothing = new ExpandableArrayBuffer();
+    private int nothingLength;
+
     private long taken;
     private @Nullable EventFanOut overflow;
 
@@ -155,20 +161,24 @@ public final class EventFanOut {
                 return deal(seat, into, at);
             }
         }
-        int length = 0;
-        for (int block = 0; block < pieceLength; block += EventBlock.length(piece, block)) {
-            if (!skipped.hasRoomFor(piece, block)) {
-                length += skipped.take(into, at + length);
+        if (nothingLength == 0) {
+            for (int block = 0; block < pieceLength; block += EventBlock.length(piece, block)) {
+                if (!skipped.hasRoomFor(piece, block)) {
+                    nothingLength += skipped.take(nothing, nothingLength);
+                }
+                skipped.add(piece, block);
             }
-            skipped.add(piece, block);
+            nothingLength += skipped.take(nothing, nothingLength);
         }
-        return length + skipped.take(into, at + length);
+        into.putBytes(at, nothing, 0, nothingLength);
+        return nothingLength;
     }
 
     private void takeUp(long offset, int length) {
         pieceOffset = length > 0 ? offset : NO_PIECE;
         pieceLength = length;
         isSorted = false;
+        nothingLength = 0;
     }
 
     /** Notes who wants each group of the piece, unless that is done. */

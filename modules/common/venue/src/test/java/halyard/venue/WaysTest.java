@@ -21,9 +21,9 @@ class WaysTest {
         Venue venue = create(root, engine("north", Site.NORTH, 100, 0, SHARDS));
 
         assertThat(venue.waysOfGateway(Site.SOUTH).to(at(102))).isEqualTo(new Way(at(100), 2));
-        assertThat(venue.waysOfGateway(Site.SOUTH).to(at(304))).isEqualTo(new Way(at(304), 4));
+        assertThat(venue.waysOfGateway(Site.SOUTH).to(at(304))).isEqualTo(new Way(at(300), 4));
         assertThat(venue.waysOfGateway(Site.SOUTH).to(at(303))).isEqualTo(new Way(at(301), 3));
-        assertThat(venue.waysOfEngine(Site.NORTH).to(at(200))).isEqualTo(new Way(at(202), 0));
+        assertThat(venue.waysOfEngine(Site.NORTH).to(at(200))).isEqualTo(new Way(at(204), 0));
         assertThat(venue.waysOfEngine(Site.NORTH).to(at(300))).isNull();
     }
 

@@ -101,7 +101,8 @@ final class Outbox {
             }
             deadline = Math.min(deadline, Math.min(status.dueNs(), ship(peer, link, nowNs)));
             if (spared && link.backlog() > 0) {
-                nextSparedSendNs = nowNs + SPARED_SEND_INTERVAL_NS;
+                // A crew's shards send in the same turn.
+                nextSparedSendNs = (nowNs / SPARED_SEND_INTERVAL_NS + 1) * SPARED_SEND_INTERVAL_NS;
             }
             link.flush();
         }

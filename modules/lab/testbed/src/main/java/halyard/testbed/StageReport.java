@@ -97,7 +97,7 @@ final class StageReport {
         results.put(group + "_ns", Math.rint(all.busy() * 1e9 / actions));
     }
 
-    /** A crew leads in its home site, and its thread is named after its first shard. */
+    /** A crew leads in its home site, and its thread is named after its first shard. Its matchers share threads, so they count as one. */
     private void addHotThreads(Venue venue) {
         List<OwnWork> sequencers = new ArrayList<>();
         List<OwnWork> matchers = new ArrayList<>();
@@ -110,12 +110,13 @@ final class StageReport {
                     .filter(crew -> venue.homeOf(crew.get(0)) == node.site())
                     .forEach(crew -> {
                         double ofCrew = 0;
+                        ThreadCost matching = ThreadCost.NONE;
                         for (int shard : crew) {
-                            double own = matched.getOrDefault(Integer.toString(shard), 0.0);
-                            matchers.add(new OwnWork(
-                                    costs.getOrDefault("matcher-" + shard, ThreadCost.unsplit(Double.NaN)), own));
-                            ofCrew += own;
+                            ofCrew += matched.getOrDefault(Integer.toString(shard), 0.0);
+                            matching = matching.plus(
+                                    costs.getOrDefault("matcher-" + shard, ThreadCost.unsplit(Double.NaN)));
                         }
+                        matchers.add(new OwnWork(matching, ofCrew));
                         sequencers.add(new OwnWork(
                                 costs.getOrDefault("sequencer-" + crew.get(0), ThreadCost.unsplit(Double.NaN)),
                                 ofCrew));

@@ -61,6 +61,12 @@ final class EventStream {
         restsUntilNs = 0;
     }
 
+    /** 0 if it doesn't rest, or has something to send meanwhile. */
+    long restsUntilNs() {
+        boolean rests = replies.wantsNoTopic() && !reading && !failed;
+        return rests && (!hasMore() || restsDeeply || replies.hasOnlyTopicsFrom(cursor)) ? restsUntilNs : 0;
+    }
+
     boolean isRunning() {
         return cursor != STOPPED;
     }

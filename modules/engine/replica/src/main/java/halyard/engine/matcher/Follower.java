@@ -41,6 +41,7 @@ final class Follower {
     private final IndexSender index;
     private final Request request = new Request();
     private boolean copiesCheckpoint;
+    private boolean knowsRules;
 
     Follower(
             MatcherParts parts,
@@ -81,11 +82,14 @@ final class Follower {
         return events.isRunning() || queries.hasUnfinished() || copiesCheckpoint;
     }
 
+    /** Until then, unless the rules change or an event is for all, it needs neither. Ask just after a {@link #publish}. */
+    long restsUntilNs() {
+        return knowsRules && !copiesCheckpoint && !queries.hasUnfinished() ? events.restsUntilNs() : 0;
+    }
+
     /** Sends new events. Returns the next deadline. */
     long publish(long nowNs, boolean serving) {
-        if (serving) {
-            queries.publishRules();
-        }
+        knowsRules = serving && queries.publishRules();
         return serving || (events.isCopy() && !parts.sequencer().isDiverged()) ? events.work(nowNs) : Long.MAX_VALUE;
     }
 

@@ -3,21 +3,16 @@ package halyard.engine.matcher;
 import halyard.engine.Crossing;
 import halyard.engine.Progress;
 import halyard.engine.RelayedLink;
-import halyard.engine.Replies;
 import halyard.engine.catchup.Catchup;
 import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.sequencer.MatcherView;
 import halyard.orders.Directory;
 import halyard.runtime.Duty;
 import halyard.runtime.Mailbox;
-import java.util.ArrayList;
-import java.util.List;
-import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's second thread, which owns the books and the history. {@link ShardMatcher} matches the final batches, and
+ * A replica's second loop, which owns the books and the history. {@link ShardMatcher} matches the final batches, and
  * each {@link Follower} is sent the events. In the time that is left it answers {@link Lookups} and queries, finds the
  * orders of sweeps, and writes checkpoints. However long any of that takes, the sequencer's heartbeats go on.
  */
@@ -40,10 +35,7 @@ public final class MatchingStage implements Duty {
     private final SeedCheck seedCheck;
     private final Checkpoints checkpoints;
     private final Catchup catchup;
-
-    private final Int2ObjectHashMap<Follower> followersByLink = new Int2ObjectHashMap<>();
-    /** A turn visits only these, so that it costs the same however many workers the gateways have. */
-    private final List<Follower> busyFollowers = new ArrayList<>();
+    private final Followers followers;
 
     private final Progress progress = new Progress();
     private @Nullable Sweeps reportedSweeps;
@@ -55,7 +47,6 @@ public final class MatchingStage implements Duty {
         matcher = parts.matcher();
         sequencer = parts.sequencer();
         requests = crossing.requests.receiver;
-        lookups = new Lookups(parts, this::repliesOf);
         excerptReads = new ExcerptReads(parts);
         sweeper = new Sweeper(matcher, sequencer);
         trailRestorer = new TrailRestorer(parts, sweeper);
@@ -63,6 +54,8 @@ public final class MatchingStage implements Duty {
         seedCheck = new SeedCheck(parts);
         checkpoints = new Checkpoints(parts, parts.loop().worker("checkpoints"));
         catchup = new Catchup(parts, checkpoints);
+        followers = new Followers(parts, checkpoints, excerptReads);
+        lookups = new Lookups(parts, followers::repliesOf);
         matcher.duringLongGroup(this::publishAmidGroup);
         report();
     }
@@ -80,14 +73,11 @@ public final class MatchingStage implements Duty {
     }
 
     public void onOpened(RelayedLink link) {
-        var follower = new Follower(parts, checkpoints, matcher.eventFanOut(), excerptReads, link);
-        followersByLink.put(link.id, follower);
+        followers.open(link);
     }
 
     public void onClosed(RelayedLink link) {
-        Follower follower = followersByLink.remove(link.id);
-        busyFollowers.remove(follower);
-        follower.close();
+        followers.close(link);
     }
 
     public void onStanding(SequencerView.Standing standing) {
@@ -125,13 +115,8 @@ public final class MatchingStage implements Duty {
         more |= readRequests();
         more |= lookups.work();
         excerptReads.work(nowNs);
-        long deadline = publish();
-        for (int i = busyFollowers.size() - 1; i >= 0; i--) {
-            more |= busyFollowers.get(i).work(nowNs);
-            if (!busyFollowers.get(i).isBusy()) {
-                busyFollowers.remove(i);
-            }
-        }
+        long deadline = followers.publish(nowNs);
+        more |= followers.work(nowNs);
         deadline = Math.min(deadline, matcher.queryScans().deadline(nowNs));
 
         deadline = Math.min(deadline, Math.min(sweeper.work(nowNs), trailRestorer.work(nowNs)));
@@ -154,7 +139,7 @@ public final class MatchingStage implements Duty {
                 return false;
             }
             matcher.work(SLICE_BYTES);
-            publish();
+            followers.publish(turnNs);
             report();
         }
         return true;
@@ -170,32 +155,15 @@ public final class MatchingStage implements Duty {
             if (tag == Crossing.QUESTION) {
                 lookups.take(requests.message());
             } else {
-                onRequest(followersByLink.get(tag), requests.message());
+                followers.onRequest(tag, requests.message());
             }
         }
         return true;
     }
 
-    private void onRequest(Follower follower, DirectBuffer frame) {
-        follower.onRequest(frame);
-        if (follower.isBusy() && !busyFollowers.contains(follower)) {
-            busyFollowers.add(follower);
-        }
-    }
-
-    /** Returns the next deadline. */
-    private long publish() {
-        long deadline = Long.MAX_VALUE;
-        boolean serving = parts.isServing();
-        for (int i = 0; i < busyFollowers.size(); i++) {
-            deadline = Math.min(deadline, busyFollowers.get(i).publish(turnNs, serving));
-        }
-        return deadline;
-    }
-
     /** Lets the gateways work on the first fills of a sweep while the rest are being written. */
     private void publishAmidGroup() {
-        publish();
+        followers.publish(turnNs);
         progress.venueWork = matcher.venueWork();
         sequencer.report(progress);
     }
@@ -216,11 +184,7 @@ public final class MatchingStage implements Duty {
         progress.unorderedIds = parts.history().unorderedIds();
         progress.diskLookups = parts.history().diskLookups();
         progress.replayFrom = checkpoints.journalOffset();
-        progress.neededByCopiesFrom = Long.MAX_VALUE;
-        for (int i = 0; i < busyFollowers.size(); i++) {
-            progress.neededByCopiesFrom =
-                    Math.min(progress.neededByCopiesFrom, busyFollowers.get(i).neededFrom());
-        }
+        progress.neededByCopiesFrom = followers.neededFrom();
         Directory directory = state.books.rules().definitions().directory();
         if (progress.directoryVersion != directory.version()) {
             progress.directoryVersion = directory.version();
@@ -232,10 +196,5 @@ public final class MatchingStage implements Duty {
         progress.questionsSeen = lookups.seen();
         progress.questionsEnded = lookups.ended();
         sequencer.report(progress);
-    }
-
-    private @Nullable Replies repliesOf(int link) {
-        Follower follower = followersByLink.get(link);
-        return follower == null ? null : follower.replies;
     }
 }

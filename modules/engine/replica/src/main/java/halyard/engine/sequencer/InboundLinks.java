@@ -92,7 +92,8 @@ public final class InboundLinks {
         boolean announce = hasChanged || nowNs >= nextStatusNs;
         if (announce) {
             hurryNs = nextStatusNs + statusIntervalNs / 16;
-            nextStatusNs = nowNs + statusIntervalNs;
+            // A crew's shards announce in the same turn, so their statuses share packets.
+            nextStatusNs = (nowNs / statusIntervalNs + 1) * statusIntervalNs;
             phase = current;
             epoch = desk.replication().epoch();
             announceNote(note.get(), nowNs);
