@@ -5,13 +5,13 @@ import java.util.Arrays;
 /** Which loops share a thread, from the part of a core that each has lately used. Threads are <i>places</i>, counted from 0. */
 final class Packing {
     /** While all together use less, a second thread's wake-ups would cost more than waiting for each other does. */
-    private static final double QUIET = Double.parseDouble(System.getProperty("x.quiet", "0.25"));
+    private static final double QUIET = 0.5;
 
-    /** Bursts come at about twice the mean. */
-    private static final double FULL = Double.parseDouble(System.getProperty("x.full", "0.5"));
+    /** Much of a load is the cost of turns, which get fewer as a thread fills. So this leaves more room than it seems to. */
+    private static final double FULL = 0.75;
 
     /** A starved thread looks busy too, so the load alone would spread the loops without end. */
-    private static final int MOST_PLACES = Integer.getInteger("x.places", 4);
+    private static final int MOST_PLACES = 4;
 
     /** A loop passes another only by this factor, since a move leaves its caches behind. */
     private static final double LEAD = 1.25;

@@ -33,7 +33,7 @@ public record Venue(
         Source source) {
 
     /** One sequencer keeps up with about so many matchers. */
-    private static final int MAX_CREW = Integer.getInteger("x.crew", 8);
+    private static final int MAX_CREW = 8;
 
     /** With no operator and no credentials, so it works only on loopback. */
     public Venue(

@@ -48,7 +48,7 @@ class MovingHeatTest {
         Loop first = guests.get(0).thread();
         for (int hot : List.of(5, 2, 7)) {
             guests.forEach(guest -> guest.load = COOL);
-            guests.get(hot).load = 0.4;
+            guests.get(hot).load = 0.5;
             settle();
 
             assertThat(guests).filteredOn(guest -> guest.thread().equals(first)).containsExactly(guests.get(hot));
@@ -77,7 +77,7 @@ class MovingHeatTest {
         Loop before = caller.thread();
         var links = new ArrayList<Link>();
         caller.next = () -> links.add(caller.loop.connect(Peer.ADDRESS, Peer.MAX_FRAME, heard));
-        guests.get(4).load = 0.4;
+        guests.get(4).load = 0.5;
         settle();
         assertThat(caller.thread()).isEqualTo(before).isNotEqualTo(guests.get(2).thread());
 
