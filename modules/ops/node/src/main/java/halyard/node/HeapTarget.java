@@ -10,11 +10,9 @@ import javax.management.openmbean.CompositeData;
 
 /**
  * Has the collector stay within the memory that it has touched, until the live data needs more. By itself ZGC fills the
- * largest heap first, and on a virtual machine each new page stalls every thread that allocates. See journal/machines.md.
+ * largest heap first, and on a virtual machine each new page stalls every thread that allocates. See journal/heap-growth.md.
  */
 final class HeapTarget {
-    private static final long ROOM_FOR_GARBAGE = 1L << 30;
-
     private HeapTarget() {}
 
     static void follow() {
@@ -27,8 +25,9 @@ final class HeapTarget {
         }
     }
 
+    /** The last quarter of what it has touched is for the collector's own moves, and what is made while it runs. */
     static long bytes(long kept, MemoryUsage heap) {
-        return Math.min(heap.getMax(), Math.max(heap.getCommitted(), 2 * kept + ROOM_FOR_GARBAGE));
+        return Math.min(heap.getMax(), Math.max(heap.getCommitted() / 4 * 3, 2 * kept));
     }
 
     private static long keptBy(Notification cycle) {

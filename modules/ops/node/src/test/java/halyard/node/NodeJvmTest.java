@@ -51,8 +51,8 @@ class NodeJvmTest {
         long gb = 1L << 30;
         var heap = new MemoryUsage(0, 0, 2 * gb, 8 * gb);
 
-        assertThat(HeapTarget.bytes(gb / 4, heap)).isEqualTo(2 * gb);
-        assertThat(HeapTarget.bytes(2 * gb, heap)).isEqualTo(5 * gb);
+        assertThat(HeapTarget.bytes(gb / 4, heap)).isEqualTo(3 * gb / 2);
+        assertThat(HeapTarget.bytes(2 * gb, heap)).isEqualTo(4 * gb);
         assertThat(HeapTarget.bytes(6 * gb, heap)).isEqualTo(8 * gb);
     }
 

@@ -158,12 +158,17 @@ public final class CountedFirms {
         }
     }
 
+    /** A checkpoint's trial asks twice for each position, so it allocates nothing. */
     long hash() {
-        return recount
-                + limited.stream().mapToLong(Hashing::hash).sum()
-                + lapsed.stream()
-                        .mapToLong(firm -> Hashing.hash((long) LAPSED_KEYS + firm))
-                        .sum();
+        return recount + hashOf(limited, 0) + hashOf(lapsed, LAPSED_KEYS);
+    }
+
+    private static long hashOf(BitSet firms, long firstKey) {
+        long sum = 0;
+        for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
+            sum += Hashing.hash(firstKey + firm);
+        }
+        return sum;
     }
 
     void write(ByteWriter out) {
