@@ -59,7 +59,7 @@ public record Listing(
     private static <V> V find(Map<String, V> bySymbol, String symbol) {
         V value = bySymbol.get(symbol);
         if (value == null) {
-            throw new IllegalArgumentException("no instrument is listed as '" + symbol + "'");
+            throw new IllegalArgumentException("no gateway has told this client of an instrument '" + symbol + "'");
         }
         return value;
     }

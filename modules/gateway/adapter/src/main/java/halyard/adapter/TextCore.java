@@ -74,8 +74,8 @@ public final class TextCore implements Duty {
             limitNs = core.awakeNs() + DirectoryCopies.PATIENCE_NS;
         }
         if (!hasStarted
-                && ((core.awakeNs() > limitNs && !core.directory.hasJustPaused())
-                        || core.directory.knowsAllListings())) {
+                && ((core.awakeNs() > limitNs && !core.context.clock().hasJustPaused(loop.nanoTime()))
+                        || core.directory.isInTouchWithAll())) {
             hasStarted = true;
             startingCores.decrementAndGet();
         }

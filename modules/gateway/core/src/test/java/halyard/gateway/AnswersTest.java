@@ -90,8 +90,8 @@ class AnswersTest {
         assertThat(client.answers)
                 .containsExactly(
                         "invalid: the account is not the firm's",
-                        "invalid: there is no such instrument",
-                        "invalid: the quantity must be 1 to 10^12 lots");
+                        "invalid: the quantity must be 1 to 10^12 lots",
+                        "invalid: there is no such instrument");
         assertThat(watcher.answers).containsExactly("invalid: session 0 can't send actions");
         assertThat(north.attempts).isEmpty();
     }

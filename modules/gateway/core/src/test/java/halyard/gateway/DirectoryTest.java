@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.Books;
 import halyard.fakeruntime.FakeLoop;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.session.Client;
 import halyard.gateway.session.GatewayCore;
@@ -92,14 +93,22 @@ class DirectoryTest {
     @Test
     void justAfterAPauseItCallsNoInstrumentUnlisted() {
         FakeLoop loop = Objects.requireNonNull(venue.lastCoreLoop);
-        assertThat(core.directory.mayBeListed(77)).isFalse();
         loop.pause();
         venue.run(1000);
-        assertThat(core.directory.mayBeListed(77)).isTrue();
+        journal(first, new Setting.Listing(5, "E", "1", "1"));
+        for (String symbol : List.of("E", "mistyped")) {
+            core.names
+                    .ofSymbol(symbol)
+                    .check(
+                            1,
+                            Deadline.from(loop.nanoTime()).answerByNs(),
+                            () -> heard.add(symbol + " denied"),
+                            cause -> heard.add(symbol + " retry"));
+        }
 
         loop.resume();
         venue.run(300);
-        assertThat(core.directory.mayBeListed(77)).isFalse();
+        assertThat(heard).containsExactly("E retry", "mistyped denied");
     }
 
     @Test

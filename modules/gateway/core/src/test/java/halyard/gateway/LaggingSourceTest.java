@@ -4,7 +4,7 @@ import static halyard.gateway.TestVenue.amend;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
+import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.session.GatewayCore;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -14,6 +14,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A gateway takes nothing for missing that only the replica which it follows has yet to hear of. */
@@ -25,30 +26,23 @@ class LaggingSourceTest {
         GatewayCore core = venue.startCore();
         venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
         venue.run(10);
-        venue.shard.in(Site.WEST).stalled = true;
-        var listing = new Setting.Listing(5, "E", "1", "1");
-        venue.shard.books.rules().apply(listing);
-        venue.shard.set(listing);
+        listBehindWestsBack();
 
         venue.shard.lead(Site.NORTH);
         venue.run(50);
         assertThat(core.canReach(0)).isTrue();
         assertThat(core.instruments().all()).hasSize(4);
-        assertThat(core.directory.knowsAllListings()).isFalse();
+        assertThat(core.directory.isInTouchWithAll()).isFalse();
 
         venue.run(1000);
-        assertThat(core.directory.knowsAllListings()).isTrue();
+        assertThat(core.directory.isInTouchWithAll()).isTrue();
         assertThat(core.instruments().all()).hasSize(5);
     }
 
     @Test
-    @KnownBug("new-listing-called-invalid")
     void anInstrumentThatWasJustListedIsNotCalledUnknown() {
         RawClient client = venue.logOn(1);
-        venue.shard.in(Site.WEST).stalled = true;
-        var listing = new Setting.Listing(5, "E", "1", "1");
-        venue.shard.books.rules().apply(listing);
-        venue.shard.set(listing);
+        listBehindWestsBack();
         Action order = sell("a", 1, 100);
         order.instrument = 5;
         order.session = SessionKey.of(1, 2);
@@ -64,7 +58,6 @@ class LaggingSourceTest {
     }
 
     @Test
-    @KnownBug("new-listing-called-invalid")
     void anAccountThatWasJustGrantedIsNotCalledAnothers() {
         RawClient client = venue.logOn(TestVenue.OTHER_KEY, 1);
         venue.shard.in(Site.WEST).stalled = true;
@@ -78,6 +71,69 @@ class LaggingSourceTest {
         catchUpSoon();
 
         assertThat(client.answers).isNotEmpty().noneMatch(answer -> answer.startsWith("invalid"));
+    }
+
+    @Test
+    void aSubscriptionToAnInstrumentThatWasJustListedStarts() {
+        RawClient client = venue.logOn(1);
+        listBehindWestsBack();
+
+        client.subscribe(true, List.of(5));
+        catchUpSoon();
+
+        assertThat(client.answers).isEmpty();
+        assertThat(client.isSubscribed).isTrue();
+    }
+
+    @Test
+    void oneFromNowIsRejectedSinceLaterRequestsMayHavePassedIt() {
+        RawClient client = venue.logOn(1);
+        listBehindWestsBack();
+
+        client.subscribe(false, List.of(1, 5));
+        catchUpSoon();
+
+        assertThat(client.answers).singleElement().asString().startsWith("reject");
+        assertThat(client.isSubscribed).isFalse();
+    }
+
+    @Test
+    void aSubscriptionThatHadToWaitDoesNotReplaceALaterOne() {
+        RawClient client = venue.logOn(1);
+        listBehindWestsBack();
+
+        client.subscribe(true, List.of(5));
+        client.subscribe(true, List.of(1));
+        catchUpSoon();
+
+        assertThat(client.answers).singleElement().asString().startsWith("reject");
+        assertThat(client.isSubscribed).isTrue();
+    }
+
+    @Test
+    void mistypedNamesHoldUpNoCancelAndTakeNoOtherFirmsPlace() {
+        int sprayed = GatewaySettings.TINY.queries() * 2;
+        RawClient sprayer = venue.logOn(1);
+        RawClient other = venue.logOn(TestVenue.OTHER_KEY, 1);
+        Action order = sell("a", 1, 100);
+        sprayer.submit(order);
+        venue.run(100);
+        sprayer.answers.clear();
+        venue.shard.in(Site.WEST).isAlone = true;
+
+        for (int i = 0; i < sprayed; i++) {
+            sprayer.send(sprayer.statusRequest(1, 77, "a"));
+        }
+        sprayer.submit(TestVenue.cancel("c", order));
+        venue.run(100);
+        other.send(other.statusRequest(TestVenue.OTHER_ACCOUNT, 77, "a"));
+        venue.run(10);
+
+        assertThat(sprayer.answers).hasSize(sprayed / 2 + 1).last().asString().startsWith("c CANCELLED");
+        assertThat(other.answers).as("it has a place, and waits").isEmpty();
+        venue.run(1700);
+        assertThat(sprayer.answers).hasSize(sprayed + 1).noneMatch(answer -> answer.startsWith("invalid"));
+        assertThat(other.answers).singleElement().asString().startsWith("reject");
     }
 
     @Test
@@ -142,6 +198,13 @@ class LaggingSourceTest {
         venue.run(100);
 
         assertThat(client.answers).singleElement().asString().startsWith("repeat r ");
+    }
+
+    private void listBehindWestsBack() {
+        venue.shard.in(Site.WEST).stalled = true;
+        var listing = new Setting.Listing(5, "E", "1", "1");
+        venue.shard.books.rules().apply(listing);
+        venue.shard.set(listing);
     }
 
     private void catchUpSoon() {

@@ -50,7 +50,7 @@ class FirstRequestTest extends VenueTest {
             loop.mute();
             loop.start(on -> {
                 var text = new TextCore(host, host.newThread(loop), new Meters());
-                text.awaitStart(false, () -> ready.complete(text.core.directory.knowsAllListings()));
+                text.awaitStart(false, () -> ready.complete(text.core.directory.isInTouchWithAll()));
                 new CompletableFuture<Boolean>()
                         .completeOnTimeout(true, 1100, TimeUnit.MILLISECONDS)
                         .join();

@@ -27,9 +27,10 @@ class SocketTest extends VenueTest {
         try (var socket = new RawSocket(north.address())) {
             socket.upgrade().frame("{'type':'logon','key':'key-1','session':0}").readThrough("logon_accepted");
             // Asking keeps it from being pinged for silence.
-            socket.write(RawSocket.framed("{'type':'instruments'}").repeat(200)).frame("{'type':'last'}");
+            socket.write(RawSocket.framed("{'type':'instruments'}").repeat(200))
+                    .frame("{'type':'instruments','request':777}");
 
-            assertThat(socket.readThrough("no message of type").split("\u0089\0"))
+            assertThat(socket.readThrough("\"request\":\"777\"").split("\u0089\0"))
                     .hasSizeGreaterThan(5)
                     .allMatch(between -> between.length() < 24 << 10);
         }

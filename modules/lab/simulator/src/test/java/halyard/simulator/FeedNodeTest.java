@@ -52,8 +52,19 @@ final class FeedNodeTest {
     void itSendsNothingThatItsRoleForbids() {
         first.subscribe(List.of());
 
+        var answers = new ArrayList<String>();
+        first.worker
+                .names
+                .ofInstruments(9999)
+                .check(
+                        0,
+                        first.worker.context.loop().nanoTime() + 1500 * MS,
+                        () -> answers.add("denied"),
+                        cause -> answers.add("retry"));
+        world.runFor(200 * MS);
+
         assertThat(log).noneMatch(line -> line.contains("needs the credentials"));
-        assertThat(first.worker.directory.mayBeListed(9999)).isFalse();
+        assertThat(answers).containsExactly("denied");
     }
 
     @Test

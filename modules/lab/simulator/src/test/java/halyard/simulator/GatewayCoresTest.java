@@ -117,7 +117,7 @@ final class GatewayCoresTest {
         world.runFor(260 * MS);
 
         assertThat(idle.core().canReach(0)).isFalse();
-        assertThat(idle.core().directory.knowsAllListings()).isFalse();
+        assertThat(idle.core().directory.isInTouchWithAll()).isFalse();
     }
 
     @Test

@@ -45,9 +45,13 @@ final class TextCaller implements LinkHandler {
     }
 
     void becomeWebSocket() {
+        becomeWebSocket("/v1/stream");
+    }
+
+    void becomeWebSocket(String path) {
         write(String.join(
                 "\r\n",
-                "GET /v1/stream HTTP/1.1",
+                "GET " + path + " HTTP/1.1",
                 "Host: venue",
                 "Upgrade: websocket",
                 "Connection: Upgrade",

@@ -226,7 +226,7 @@ final class RequestReader {
             cursors.add(new Cursor(cursor.shard(), cursor.position(), 0, cursor.era(), cursor.seen()));
         }
         int[] wanted = instruments.toIntArray();
-        if (!session.holdsNothing() || session.feed.problemOf(wanted, cursors) != null || !connection.leavesForFeed()) {
+        if (!session.holdsNothing() || session.feed.problemOf(cursors) != null || !connection.leavesForFeed()) {
             session.feed.subscribe(subscribe.request(), wanted, cursors, subscribe.snapshot() == Bool.YES);
             connection.sendHeartbeat();
         }

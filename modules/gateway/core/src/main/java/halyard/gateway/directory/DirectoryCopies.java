@@ -3,14 +3,12 @@ package halyard.gateway.directory;
 import halyard.gateway.base.ByShard;
 import halyard.gateway.base.Context;
 import halyard.gateway.uplink.ReplicaRequests;
-import halyard.orders.Action;
 import halyard.orders.Definitions;
 import halyard.orders.Directory;
 import halyard.orders.DirectoryChange;
 import halyard.orders.DirectoryFence;
 import halyard.orders.Setting;
 import halyard.venue.DirectoryPlan;
-import halyard.venue.Firm;
 import halyard.venue.InvalidVenueException;
 import halyard.venue.Seed;
 import halyard.venue.Venue;
@@ -113,45 +111,23 @@ public final class DirectoryCopies {
                 && shards.stream().allMatch(shard -> shard.isOpen() || (shard.replicas.primary() == null && hasWaited));
     }
 
-    /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
-    public boolean knowsAllListings() {
-        return shards.stream().allMatch(this::knowsListingsOf);
-    }
-
-    public List<Integer> shardsOfUnknownListings() {
-        return shards.stream()
-                .filter(shard -> !knowsListingsOf(shard))
-                .map(shard -> shard.index)
-                .toList();
-    }
-
     public boolean isDelisted(int instrument) {
         return shards.withInstrument(instrument).definitions.isDelisted(instrument);
     }
 
-    /** Whether the shard has listed all that the directory gives it, and this gateway would have heard of more. */
-    private boolean knowsListingsOf(ShardRules shard) {
+    /** Whether it is in touch, and has heard the shard list all that the directory gives it. To deny a name takes {@link FreshNames}. */
+    public boolean knowsListingsOf(ShardRules shard) {
         return shard.areCurrent()
-                && !hasJustPaused()
                 && shard.isOpen()
                 && shard.definitions.listingCount() >= longest.listingCountOn(shard.index);
     }
 
-    /** Also true for one that may have been listed while this gateway was not in touch with its shard. */
-    public boolean mayBeListed(int instrument) {
-        return instruments.has(instrument)
-                || (instrument >= 1
-                        && instrument <= Action.MAX_INSTRUMENT
-                        && !knowsListingsOf(shards.withInstrument(instrument)));
+    public boolean isInTouchWithAll() {
+        return shards.stream().allMatch(this::knowsListingsOf);
     }
 
-    /** Whether the account is the firm's, or may be for all that a cut-off gateway knows. Only the first lets it act. */
-    public boolean mayBeOf(Firm firm, int account) {
-        if (firm.owns(account)) {
-            return true;
-        }
-        int owner = longest.firmOf(account);
-        return (!isInTouch || hasJustPaused()) && account > 0 && (owner == 0 || owner == firm.id());
+    Directory longest() {
+        return longest;
     }
 
     public void work() {
@@ -175,11 +151,6 @@ public final class DirectoryCopies {
             offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
             mayDiffer = carry();
         }
-    }
-
-    /** Whether news may have piled up unread, so that it trusts no listing for the moment. */
-    public boolean hasJustPaused() {
-        return context.clock().hasJustPaused(context.loop().nanoTime());
     }
 
     /** Returns whether any shard may still lack something. */

@@ -1,34 +1,41 @@
 package halyard.gateway.directory;
 
 import halyard.gateway.base.Caller;
+import halyard.gateway.base.Deadline;
 import halyard.orders.Action;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.venue.Firm;
+import java.util.function.Consumer;
 
-/** Which accounts and instruments one session may name. A request that isn't admitted has been answered. */
+/** Which accounts and instruments one session may name. A request that isn't admitted is answered, now or by its deadline. */
 public final class Permissions {
     public static final String NOT_LISTED = "there is no such instrument";
-    private static final String NOT_OWNED = "the account is not the firm's";
+    public static final String NOT_OWNED = "the account is not the firm's";
 
     public final Login login;
 
     private final DirectoryCopies directory;
+    private final FreshNames names;
     private final Caller caller;
     private final Firm firm;
     /** Every copy of the directory that has come this far gives the firm the login's accounts. */
     private final int loginNumber;
 
-    public Permissions(DirectoryCopies directory, Caller caller, Login login) {
+    private int checks;
+
+    public Permissions(DirectoryCopies directory, FreshNames names, Caller caller, Login login) {
         this.directory = directory;
+        this.names = names;
         this.caller = caller;
         this.login = login;
         firm = login.firm();
         loginNumber = directory.logins.number();
     }
 
-    public boolean admitAction(long request, Action action) {
-        if (!admitAccount(request, action.account) || !admitInstrument(request, action.instrument)) {
+    public boolean admitAction(long request, Action action, Deadline deadline) {
+        if (!admitAccount(request, action.account, deadline)
+                || !admitInstrument(request, action.instrument, deadline)) {
             return false;
         }
         // Its mass cancels go by its own copy, so they would miss an order on an account that the copy lacks.
@@ -55,36 +62,51 @@ public final class Permissions {
         return caller.admitUnless(request, login.barToReading());
     }
 
-    public boolean admitAccount(long request, int account) {
-        if (firm.owns(account)) {
-            return true;
+    public boolean admitAccount(long request, int account, Deadline deadline) {
+        boolean isOwn = firm.owns(account);
+        if (!isOwn) {
+            refuse(request, names.ofAccount(firm.id(), account), NOT_OWNED, deadline);
         }
-        if (directory.mayBeOf(firm, account)) {
-            caller.reject(request, RejectCause.UNREACHABLE, null);
-        } else {
-            caller.invalid(request, NOT_OWNED);
-        }
-        return false;
+        return isOwn;
     }
 
-    public boolean admitInstrument(long request, int instrument) {
-        if (directory.instruments.has(instrument)) {
-            return true;
+    public boolean admitInstrument(long request, int instrument, Deadline deadline) {
+        boolean isListed = directory.instruments.has(instrument);
+        if (!isListed) {
+            refuse(request, names.ofInstruments(instrument), NOT_LISTED, deadline);
         }
-        if (directory.mayBeListed(instrument)) {
-            caller.reject(
-                    request,
-                    directory.shards.withInstrument(instrument).replicas.absenceCause(),
-                    null);
-        } else {
-            caller.invalid(request, NOT_LISTED);
-        }
-        return false;
+        return isListed;
     }
 
-    public boolean admitMassCancel(long request, MassCancel cancel) {
+    /** Answers a request with an invalid if the name is denied, and otherwise with a reject. */
+    public void refuse(long request, UnknownName name, String denial, Deadline deadline) {
+        check(
+                name,
+                deadline.answerByNs(),
+                () -> caller.invalid(request, denial),
+                cause -> caller.reject(request, cause, null));
+    }
+
+    /** See {@link UnknownName#check}. The listeners hear nothing once the session has ended. */
+    public void check(UnknownName name, long answerByNs, Runnable deny, Consumer<RejectCause> retry) {
+        checks++;
+        name.check(firm.id(), answerByNs, () -> endCheck(deny), cause -> endCheck(() -> retry.accept(cause)));
+    }
+
+    public boolean isChecking() {
+        return checks > 0;
+    }
+
+    public boolean admitMassCancel(long request, MassCancel cancel, Deadline deadline) {
         return caller.admitUnless(request, login.barToTrading())
-                && (!cancel.scope().targetsAnAccount() || admitAccount(request, cancel.target()))
-                && (cancel.instrument() == 0 || admitInstrument(request, cancel.instrument()));
+                && (!cancel.scope().targetsAnAccount() || admitAccount(request, cancel.target(), deadline))
+                && (cancel.instrument() == 0 || admitInstrument(request, cancel.instrument(), deadline));
+    }
+
+    private void endCheck(Runnable answer) {
+        checks--;
+        if (caller.isOpen()) {
+            answer.run();
+        }
     }
 }

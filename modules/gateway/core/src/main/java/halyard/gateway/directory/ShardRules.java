@@ -1,6 +1,7 @@
 package halyard.gateway.directory;
 
 import halyard.gateway.base.Context;
+import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.Replicas;
 import halyard.orders.Definitions;
 import halyard.orders.Directory;
@@ -11,6 +12,7 @@ import halyard.orders.StatusChange;
 import halyard.venue.Instrument;
 import java.util.List;
 import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The definitions and rate limits that one shard's replicas have told this gateway of. */
 public final class ShardRules {
@@ -36,6 +38,16 @@ public final class ShardRules {
     /** Whether this gateway would have heard of a definition that is not brand new. */
     public boolean areCurrent() {
         return position != UNKNOWN && replicas.isCurrent();
+    }
+
+    /** A replica tells of a definition before any later event. Its status vouches for those from before the stream's start. */
+    boolean haveAllUpTo(long wanted) {
+        return replicas.streamPosition() >= wanted && haveDirectoryOf(replicas.source(), wanted);
+    }
+
+    /** Whether the replica has reached the position, and its copy of the directory has come too. */
+    public boolean haveDirectoryOf(@Nullable ReplicaLink replica, long wanted) {
+        return replica != null && replica.position >= wanted && directory().version() >= replica.directoryVersion;
     }
 
     /** Whether the shard has the directory, and its first listings. */

@@ -3,8 +3,10 @@ package halyard.gateway.feed;
 import halyard.gateway.base.ByShard;
 import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.base.Position;
 import halyard.gateway.directory.DirectoryCopies;
+import halyard.gateway.directory.FreshNames;
 import halyard.gateway.directory.Permissions;
 import halyard.gateway.queries.Asker;
 import halyard.gateway.queries.Queries;
@@ -24,6 +26,7 @@ public final class SessionFeed {
     public record Source(
             Context context,
             DirectoryCopies directory,
+            FreshNames names,
             ByShard<ShardReports> shards,
             HeldStarts heldStarts,
             FeedRounds rounds) {}
@@ -31,25 +34,56 @@ public final class SessionFeed {
     private final Source source;
     private final Subscriber subscriber;
     private final Asker asker;
+    private final Permissions permissions;
     private final Set<StatusWatch> watches = new LinkedHashSet<>();
     private @Nullable Subscription subscription;
+    /** Requests to subscribe or unsubscribe are counted, so that one that had to wait undoes no later one. */
+    private long latestTurn;
 
-    public SessionFeed(Source source, Subscriber subscriber, Asker asker) {
+    private long turnInForce;
+    private boolean isSubscribing;
+
+    public SessionFeed(Source source, Subscriber subscriber, Asker asker, Permissions permissions) {
         this.source = source;
         this.subscriber = subscriber;
         this.asker = asker;
+        this.permissions = permissions;
     }
 
     /**
-     * Starts the public feed, in place of any earlier subscription.
+     * Starts the public feed, in place of any earlier subscription. An instrument that can't be denied is taken on trust.
      *
      * @param instruments none means all
      * @param snapshot whether shards without a cursor start with a snapshot, or just from now
      */
     public void subscribe(long request, int[] instruments, List<Cursor> cursors, boolean snapshot) {
-        if (asker.caller.admitUnless(request, problemOf(instruments, cursors))) {
-            subscribeAnew(request).start(instruments, cursors, snapshot);
+        Caller caller = asker.caller;
+        if (!caller.admitUnless(request, problemOf(cursors))) {
+            return;
         }
+        long turn = ++latestTurn;
+        // "Now" must come before all that the client has sent since.
+        boolean mayStartLater = snapshot || cursors.size() == source.shards.size();
+        Runnable start = () -> {
+            if (turn > turnInForce && (mayStartLater || isSubscribing)) {
+                turnInForce = turn;
+                subscribeAnew(request).start(instruments, cursors, snapshot);
+            } else {
+                caller.reject(request, RejectCause.OVERLOAD, null);
+            }
+        };
+        isSubscribing = true;
+        if (Arrays.stream(instruments).allMatch(source.directory.instruments::has)) {
+            start.run();
+        } else {
+            permissions.check(
+                    source.names.ofInstruments(instruments),
+                    Deadline.answerTimeOfInput(
+                            caller.inputSinceNs, source.context.loop().nanoTime()),
+                    () -> caller.invalid(request, Permissions.NOT_LISTED),
+                    cause -> start.run());
+        }
+        isSubscribing = false;
     }
 
     /** Like {@link #subscribe}, for one shard. Updates without a trade may be left out. */
@@ -57,11 +91,9 @@ public final class SessionFeed {
         subscribeAnew(0).startWithOnlyTrades(cursor);
     }
 
-    /** Why {@link #subscribe} would refuse, or null. */
-    public @Nullable String problemOf(int[] instruments, List<Cursor> cursors) {
-        return Arrays.stream(instruments).allMatch(source.directory::mayBeListed)
-                ? Cursor.problem(cursors, source.shards.size())
-                : Permissions.NOT_LISTED;
+    /** Why {@link #subscribe} would refuse the cursors, or null. */
+    public @Nullable String problemOf(List<Cursor> cursors) {
+        return Cursor.problem(cursors, source.shards.size());
     }
 
     public boolean isSubscribed() {
@@ -69,6 +101,11 @@ public final class SessionFeed {
     }
 
     public void unsubscribe() {
+        turnInForce = ++latestTurn;
+        endSubscription();
+    }
+
+    private void endSubscription() {
         if (subscription != null) {
             subscription.end();
             subscription = null;
@@ -113,7 +150,7 @@ public final class SessionFeed {
     }
 
     private Subscription subscribeAnew(long request) {
-        unsubscribe();
+        endSubscription();
         subscription = new Subscription(source.shards, source.heldStarts, source.rounds, subscriber, request);
         return subscription;
     }

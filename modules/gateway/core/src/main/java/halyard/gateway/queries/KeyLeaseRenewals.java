@@ -41,9 +41,7 @@ public final class KeyLeaseRenewals {
 
         /** Renews the lease once the replica's status and rules have come too. Returns whether it is done, or too late. */
         boolean settle(long nowNs) {
-            boolean isProven = replica != null
-                    && replica.position >= confirmedPosition
-                    && rules.directory().version() >= replica.directoryVersion;
+            boolean isProven = rules.haveDirectoryOf(replica, confirmedPosition);
             if (isProven) {
                 lease.renewFrom(askedNs);
             }

@@ -45,9 +45,10 @@ public final class RiskRequests {
             Deadline deadline,
             RiskChangeCall.Confirmation listener) {
         if (caller.admitUnless(request, problemOf(id, change))
-                && (change.account() == RiskChange.EVERY || permissions.admitAccount(request, change.account()))
+                && (change.account() == RiskChange.EVERY
+                        || permissions.admitAccount(request, change.account(), deadline))
                 && (change.instrument() == RiskChange.EVERY
-                        || permissions.admitInstrument(request, change.instrument()))) {
+                        || permissions.admitInstrument(request, change.instrument(), deadline))) {
             List<Queries> shards = allShards.concerning(change.instrument());
             if (asker.admit(request, shards.get(0))) {
                 var asked = new FirmRequest(caller.firmId(), id.copy(), change.toControl(caller.firmId()), attemptTag);
@@ -61,8 +62,8 @@ public final class RiskRequests {
     public void read(long request, int account, int instrument, Deadline deadline, Consumer<AccountRisk> listener) {
 
         if (permissions.admitReading(request)
-                && permissions.admitAccount(request, account)
-                && permissions.admitInstrument(request, instrument)
+                && permissions.admitAccount(request, account, deadline)
+                && permissions.admitInstrument(request, instrument, deadline)
                 && asker.admit(request, allShards.withInstrument(instrument))) {
             new RiskQuery(asker, allShards.withInstrument(instrument), request, account, instrument, listener)
                     .start(Position.NONE, context.answerByNs(deadline));

@@ -28,7 +28,7 @@ public final class SessionQueries {
     }
 
     public boolean areUnderWay() {
-        return asker.isWaiting();
+        return asker.isWaiting() || permissions.isChecking();
     }
 
     public void order(long request, int account, int instrument, ClientId id, Deadline deadline) {
@@ -66,8 +66,8 @@ public final class SessionQueries {
             asker.caller.invalid(request, "the client ID must be 1 to 36 printable ASCII characters");
         } else if (permissions.admitReading(request)
                 // A session hears of its own orders' busts, even if its firm has lost the account.
-                && (bust != null || permissions.admitAccount(request, account))
-                && permissions.admitInstrument(request, instrument)
+                && (bust != null || permissions.admitAccount(request, account, deadline))
+                && permissions.admitInstrument(request, instrument, deadline)
                 && asker.admit(request, allShards.withInstrument(instrument))) {
             new StatusQuery(
                             asker,
@@ -87,8 +87,8 @@ public final class SessionQueries {
         boolean isOfSession = account == AccountRanges.OWN_SESSION;
         boolean isOfAccount = account != 0 && !isOfSession;
         if (!permissions.admitReading(request)
-                || (isOfAccount && !permissions.admitAccount(request, account))
-                || (instrument != 0 && !permissions.admitInstrument(request, instrument))) {
+                || (isOfAccount && !permissions.admitAccount(request, account, deadline))
+                || (instrument != 0 && !permissions.admitInstrument(request, instrument, deadline))) {
             return;
         }
         List<Queries> shards = allShards.concerning(instrument);

@@ -3,6 +3,7 @@ package halyard.gateway.session;
 import halyard.gateway.base.ByShard;
 import halyard.gateway.base.Context;
 import halyard.gateway.directory.DirectoryCopies;
+import halyard.gateway.directory.FreshNames;
 import halyard.gateway.feed.SessionFeed;
 import halyard.gateway.orders.ShardOrders;
 import halyard.gateway.queries.Queries;
@@ -16,6 +17,7 @@ record CoreParts(
         Context context,
         Shard[] shards,
         DirectoryCopies directory,
+        FreshNames names,
         ByShard<Queries> queries,
         ByShard<ShardReports> reports,
         ByShard<ShardOrders> orders,

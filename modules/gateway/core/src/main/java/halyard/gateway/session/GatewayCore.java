@@ -11,6 +11,7 @@ import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.base.Waitlist;
 import halyard.gateway.directory.DirectoryCopies;
+import halyard.gateway.directory.FreshNames;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.directory.Login;
 import halyard.gateway.directory.Logins;
@@ -47,6 +48,7 @@ public final class GatewayCore implements Duty {
     public final Shard[] shards;
     public final FeedRounds feeds;
     public final DirectoryCopies directory;
+    public final FreshNames names;
     private final OpenSessions sessions;
     private final Presence presence;
     private final HeldStarts heldStarts;
@@ -93,15 +95,20 @@ public final class GatewayCore implements Duty {
         keyLease = new KeyLeaseRenewals(logins.lease);
         directory = new DirectoryCopies(context, logins, instruments, byShard(shard -> shard.rules));
         ByShard<ShardReports> reports = byShard(shard -> shard.reports);
+        names = new FreshNames(
+                context,
+                directory,
+                (shard, hasEnded, listener) -> reports.get(shard).fresh.await(hasEnded, listener));
         parts = new CoreParts(
                 context,
                 shards,
                 directory,
+                names,
                 byShard(shard -> shard.queries),
                 reports,
                 byShard(shard -> shard.orders),
                 heldStarts,
-                new SessionFeed.Source(context, directory, reports, heldStarts, feeds),
+                new SessionFeed.Source(context, directory, names, reports, heldStarts, feeds),
                 presence,
                 barriers,
                 ticks);
@@ -288,7 +295,7 @@ public final class GatewayCore implements Duty {
         }
         heldStarts.work();
         claims.look();
-        links.setHasSessions(sessions.count() > 0);
+        links.setHasSessions(sessions.count() > 0 || names.areAwaited());
         return sessions.count() == 0 ? idleTickNs() : context.clock().tickNs();
     }
 
@@ -311,7 +318,7 @@ public final class GatewayCore implements Duty {
         if (context.isFirst()) {
             keyLease.work(shards[0].rules, shards[0].queries, context.clock().turnNs());
         }
-        return barriers.work();
+        return Math.min(names.work(), barriers.work());
     }
 
     /** What a client must do about each of its cursors that has seen past a cut. */

@@ -87,7 +87,7 @@ public final class Session extends Sender implements OwnRequests {
         int shardCount = core.shards().length;
 
         access = new SessionAccess(core.directory().logins, login, shardCount);
-        permissions = new Permissions(core.directory(), this, login);
+        permissions = new Permissions(core.directory(), core.names(), this, login);
         asker = new Asker(context, this, client);
         queries = new SessionQueries(context, core.queries(), asker, permissions);
         risk = new RiskRequests(context, core.queries(), asker, permissions);
@@ -96,7 +96,8 @@ public final class Session extends Sender implements OwnRequests {
         feed = new SessionFeed(
                 core.feed(),
                 new Subscriber(reports.recipient, client, timer::onOutput, login.equals(Login.PUBLIC)),
-                asker);
+                asker,
+                permissions);
         start = new SessionStart(core.reports(), core.heldStarts(), client, reports);
         presence = core.presence().new Connection(this, client, access);
         tenure = new Tenure(context.loop(), core.shards(), this, client, start, presence);
@@ -208,7 +209,7 @@ public final class Session extends Sender implements OwnRequests {
             hold(request, () -> massCancel(request, cancel, kept));
             return;
         }
-        if (!permissions.admitMassCancel(request, cancel)) {
+        if (!permissions.admitMassCancel(request, cancel, deadline)) {
             return;
         }
         List<ShardOrders> shards = core.orders().concerning(cancel.instrument());
@@ -234,7 +235,7 @@ public final class Session extends Sender implements OwnRequests {
 
     /** Whether it has no name and is owed nothing, so that a new session on another core could take its place. */
     public boolean holdsNothing() {
-        return !isNamed() && !feed.isSubscribed() && !asker.isWaiting() && !awaitsMassCancels();
+        return !isNamed() && !feed.isSubscribed() && !queries.areUnderWay() && !awaitsMassCancels();
     }
 
     /** Ends the session from the adapter's side. Its attempts go on, unanswered. */
@@ -337,7 +338,7 @@ public final class Session extends Sender implements OwnRequests {
             copy.set(action);
             Deadline kept = deadline.copy();
             hold(request, () -> submitAny(request, copy, resubmission, kept, naming));
-        } else if (permissions.admitAction(request, action)) {
+        } else if (permissions.admitAction(request, action, deadline)) {
             tenure.onUse();
             sign(action).submit(this, request, action, resubmission, deadline, naming);
         }

@@ -71,6 +71,10 @@ public final class Replicas {
         return listener.era();
     }
 
+    public long streamPosition() {
+        return listener.streamPosition();
+    }
+
     public SharedDefinitions definitions() {
         return core.uplink.definitions;
     }

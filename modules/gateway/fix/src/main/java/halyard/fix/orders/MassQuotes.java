@@ -9,6 +9,7 @@ import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.directory.Permissions;
 import halyard.gateway.session.Session;
 import halyard.orders.MassCancel;
 import halyard.orders.MassQuote;
@@ -128,7 +129,7 @@ final class MassQuotes {
     void onInvalid(long number, String reason) {
         Sent one = sent.remove(number);
         if (one != null) {
-            one.entry.onInvalid(Invalid.OTHER, reason);
+            one.entry.onInvalid(one.entry.unknownSymbol == null ? Invalid.OTHER : Invalid.UNKNOWN_SYMBOL, reason);
             one.call.onEntryAnswered();
         }
     }
@@ -162,6 +163,7 @@ final class MassQuotes {
             for (QuoteEntry entry : entries) {
                 int instrument = entry.action.instrument;
                 if (!entry.isAnswered()
+                        && entry.unknownSymbol == null
                         && !marks.of(instrument).takesRequests()
                         && context.core().canReach(context.shardOf(instrument))) {
                     return true;
@@ -175,7 +177,10 @@ final class MassQuotes {
             unanswered = 1; // The core may answer an entry at once.
             requests.watchDeadline(request);
             for (QuoteEntry entry : entries) {
-                if (!entry.isAnswered()) {
+                if (entry.unknownSymbol != null) {
+                    session.permissions.refuse(
+                            numberOf(entry), entry.unknownSymbol, Permissions.NOT_LISTED, request.deadline);
+                } else if (!entry.isAnswered()) {
                     submit(entry);
                 }
             }
@@ -187,13 +192,17 @@ final class MassQuotes {
             ShardCursor shard = marks.of(entry.action.instrument);
             boolean mayBeSequenced = shard.isStarted() && !shard.isReplaying() && !isFromBeforeLogon();
 
-            unanswered++;
-            sent.put(nextNumber, new Sent(this, entry));
             session.submit(
-                    nextNumber++,
+                    numberOf(entry),
                     entry.action,
                     request.resubmission || isFromBeforeLogon(),
                     mayBeSequenced ? request.deadline : request.deadline.copy().expire());
+        }
+
+        private long numberOf(QuoteEntry entry) {
+            unanswered++;
+            sent.put(nextNumber, new Sent(this, entry));
+            return nextNumber++;
         }
 
         private boolean isFromBeforeLogon() {

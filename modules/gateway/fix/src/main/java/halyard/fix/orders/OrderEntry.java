@@ -33,6 +33,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StepKind;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A session's business. It turns requests into calls on the core, and the core's answers into messages. */
@@ -100,7 +101,7 @@ public final class OrderEntry extends QuietClient {
         invalidRequests = new InvalidRequests(context, session, requests, refusals);
         writer = new ReportWriter(context);
         reports = new Reports(context, orders, writer);
-        lists = new SecurityLists(context, refusals);
+        lists = new SecurityLists(context, session, refusals);
         statuses = new SecurityStatuses(context, session, refusals);
         risk = new RiskMessages(context, session, requests, reader, refusals);
         quotes = new MassQuotes(risk, marks);
@@ -108,7 +109,7 @@ public final class OrderEntry extends QuietClient {
 
     public void onRequest(FIXMessage message, long number, Deadline deadline) {
         switch (MsgType.of(message)) {
-            case MsgType.SECURITY_LIST_REQUEST -> lists.onRequest(message, number);
+            case MsgType.SECURITY_LIST_REQUEST -> lists.onRequest(message, number, deadline.answerByNs());
             case MsgType.SECURITY_STATUS_REQUEST -> statuses.onRequest(message, number, deadline.answerByNs());
             default -> onOrderRequest(message, number, deadline);
         }
@@ -122,7 +123,8 @@ public final class OrderEntry extends QuietClient {
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (context.loop().nanoTime() >= deadline.expiryOf(ActionKind.NEW) && mayBeShed(message)) {
             namings.noteUnread(message, number);
-            refusals.retry(message, number, RejectCause.OVERLOAD, "it may have been too long on its way");
+            refusals.prepareRetry(message, number, "it may have been too long on its way")
+                    .accept(RejectCause.OVERLOAD);
             return;
         }
         try {
@@ -144,8 +146,31 @@ public final class OrderEntry extends QuietClient {
             }
         } catch (Invalid e) {
             namings.noteUnread(message, number);
-            refusals.invalid(message, number, e);
+            refuse(message, number, deadline, e);
         }
+    }
+
+    private void refuse(FIXMessage message, long number, Deadline deadline, Invalid problem) {
+        Runnable denial = refusals.prepareInvalid(message, number, problem);
+        if (problem.name == null) {
+            denial.run();
+            return;
+        }
+        String doubt = problem.reason == Invalid.UNKNOWN_SYMBOL ? "the symbol is listed" : "the account is the firm's";
+        Consumer<RejectCause> retry =
+                refusals.prepareRetry(message, number, "this gateway can't tell yet whether " + doubt);
+        requests.keepOpen(new Request(number, MsgType.of(message), deadline));
+        session.permissions.check(
+                problem.name,
+                deadline.answerByNs(),
+                () -> {
+                    requests.take(number);
+                    denial.run();
+                },
+                cause -> {
+                    requests.take(number);
+                    retry.accept(cause);
+                });
     }
 
     /** For a message that is about to get a Reject in its turn. */

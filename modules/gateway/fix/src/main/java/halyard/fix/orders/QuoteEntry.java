@@ -4,6 +4,7 @@ import halyard.events.EventReader;
 import halyard.fix.reports.Outcomes;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Tag;
+import halyard.gateway.directory.UnknownName;
 import halyard.orders.Action;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
@@ -21,6 +22,10 @@ final class QuoteEntry {
     final String id;
     final String symbol;
     final Action action = new Action();
+
+    /** If it has one, it is not sent on. */
+    @Nullable
+    UnknownName unknownSymbol;
 
     private boolean isAnswered;
     private boolean hasQuoted;

@@ -5,7 +5,6 @@ import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.Tag;
 import halyard.orders.Action;
-import halyard.orders.RejectCause;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.util.ArrayList;
@@ -70,8 +69,8 @@ final class QuoteReader {
                 entry.onInvalid(offer > 0 && quote.price >= offer ? QuoteEntry.WRONG_SPREAD : Invalid.OTHER, problem);
             }
         } catch (Invalid e) {
-            if (e.reason == Invalid.MAYBE_LISTED) {
-                entry.onSetback(RejectCause.UNREACHABLE.name(), Refusals.RETRY_AFTER_MS);
+            if (e.name != null) {
+                entry.unknownSymbol = e.name;
             } else {
                 entry.onInvalid(e.reason, e.text);
             }

@@ -16,6 +16,8 @@ import halyard.orders.Site;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the answers to requests that were not sequenced. */
@@ -62,16 +64,12 @@ public final class Refusals {
         sender.send();
     }
 
-    /** The message has the fields that its type requires. */
-    void invalid(FIXMessage message, long number, Invalid problem) {
-        if (problem.reason == Invalid.MAYBE_LISTED) {
-            retry(message, number, RejectCause.UNREACHABLE, problem.text);
-            return;
-        }
+    /** The message has the fields that its type requires. What sends the answer doesn't need it any more. */
+    Runnable prepareInvalid(FIXMessage message, long number, Invalid problem) {
         char type = MsgType.of(message);
         if (MsgType.isOfQuotes(type) || type == MsgType.RISK_CHANGE || type == MsgType.RISK_REQUEST) {
-            invalidWithNoStatus(number, type, idOf(message), problem.text);
-            return;
+            String id = idOf(message);
+            return () -> invalidWithNoStatus(number, type, id, problem.text);
         }
         // A corrected order may have taken its ID since, or the firm may have lost its account.
         boolean mayHaveBeenTaken =
@@ -80,13 +78,20 @@ public final class Refusals {
                 Echo.amends(type) || type == MsgType.STATUS_REQUEST || (type == MsgType.NEW_ORDER && mayHaveBeenTaken);
         if (namesAnOrder && (problem.reason == Invalid.UNKNOWN_SYMBOL || problem.reason == Invalid.UNKNOWN_ACCOUNT)) {
             // The order that was meant can't be found and may be live, and only this answer needs no OrdStatus.
-            invalidWithNoStatus(number, type, Fields.required(message, Tag.CL_ORD_ID), problem.text);
-            return;
+            String id = idOf(message);
+            return () -> invalidWithNoStatus(number, type, id, problem.text);
         }
-        Draft out = type == MsgType.MASS_CANCEL
-                ? invalidMassCancel(message, number, problem)
-                : invalidAboutOrder(Echo.of(message), number, problem, Order.REJECTED);
-        sendInvalid(out.put(Tag.ORDER_ID, ReportWriter.NO_ORDER), number, problem);
+        Supplier<Draft> begin;
+        if (type == MsgType.MASS_CANCEL) {
+            String id = idOf(message);
+            String scope =
+                    Fields.required(message, Tag.MASS_CANCEL_REQUEST_TYPE).toString();
+            begin = () -> invalidMassCancel(id, scope, number, problem);
+        } else {
+            Echo echo = Echo.of(message);
+            begin = () -> invalidAboutOrder(echo, number, problem, Order.REJECTED);
+        }
+        return () -> sendInvalid(begin.get().put(Tag.ORDER_ID, ReportWriter.NO_ORDER), number, problem);
     }
 
     /** For a request with a flaw. The status and the ID, or 0, are those of the order that it names. */
@@ -103,10 +108,14 @@ public final class Refusals {
         sender.send();
     }
 
-    void retry(FIXMessage message, long number, RejectCause cause, String why) {
-        Draft out = business(number, MsgType.of(message), NOT_AVAILABLE).put(Tag.BUSINESS_REJECT_REF_ID, idOf(message));
-        putReject(out, number, MsgType.of(message), cause, RETRY_AFTER_MS, why);
-        sender.send();
+    Consumer<RejectCause> prepareRetry(FIXMessage message, long number, String why) {
+        char type = MsgType.of(message);
+        String id = idOf(message);
+        return cause -> {
+            Draft out = business(number, type, NOT_AVAILABLE).put(Tag.BUSINESS_REJECT_REF_ID, id);
+            putReject(out, number, type, cause, RETRY_AFTER_MS, why);
+            sender.send();
+        };
     }
 
     void retry(Request request, RejectCause cause, int afterMs, @Nullable Site trySite) {
@@ -147,8 +156,9 @@ public final class Refusals {
         sender.send();
     }
 
-    private static CharSequence idOf(FIXMessage message) {
-        return Fields.required(message, MsgType.isOfQuotes(MsgType.of(message)) ? Tag.QUOTE_ID : Tag.CL_ORD_ID);
+    private static String idOf(FIXMessage message) {
+        return Fields.required(message, MsgType.isOfQuotes(MsgType.of(message)) ? Tag.QUOTE_ID : Tag.CL_ORD_ID)
+                .toString();
     }
 
     private void sendInvalid(Draft out, long number, Invalid problem) {
@@ -156,10 +166,10 @@ public final class Refusals {
         sender.send();
     }
 
-    private Draft invalidMassCancel(FIXMessage message, long number, Invalid problem) {
+    private Draft invalidMassCancel(String id, String scope, long number, Invalid problem) {
         return begin(MsgType.MASS_CANCEL_REPORT, number)
-                .put(Tag.CL_ORD_ID, Fields.required(message, Tag.CL_ORD_ID))
-                .put(Tag.MASS_CANCEL_REQUEST_TYPE, Fields.required(message, Tag.MASS_CANCEL_REQUEST_TYPE))
+                .put(Tag.CL_ORD_ID, id)
+                .put(Tag.MASS_CANCEL_REQUEST_TYPE, scope)
                 .put(Tag.MASS_CANCEL_RESPONSE, 0)
                 .put(Tag.MASS_CANCEL_REJECT_REASON, problem.reason == Invalid.UNKNOWN_SYMBOL ? 1 : 0);
     }

@@ -8,6 +8,7 @@ import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.fix.wire.Values;
 import halyard.gateway.base.Deadline;
+import halyard.gateway.directory.Permissions;
 import halyard.gateway.session.ChainRoots;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -15,6 +16,7 @@ import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
+import halyard.venue.Firm;
 import halyard.venue.Instrument;
 
 /**
@@ -142,9 +144,12 @@ final class RequestReader {
 
     int readAccount(FIXMessage message) {
         long account = Fields.numberOrNegative(Fields.required(message, Tag.ACCOUNT));
-        if (account > Integer.MAX_VALUE
-                || !context.core().directory.mayBeOf(context.login().firm(), (int) account)) {
-            throw new Invalid(Invalid.UNKNOWN_ACCOUNT, "the account is not the firm's");
+        Firm firm = context.login().firm();
+        if (account > Integer.MAX_VALUE || !firm.owns((int) account)) {
+            throw new Invalid(
+                    Invalid.UNKNOWN_ACCOUNT,
+                    Permissions.NOT_OWNED,
+                    context.core().names.ofAccount(firm.id(), account));
         }
         return (int) account;
     }
@@ -155,11 +160,11 @@ final class RequestReader {
 
     Instrument instrumentOf(String symbol) {
         Instrument instrument = context.core().instruments().bySymbol(symbol);
-        if (instrument == null && !context.core().directory.knowsAllListings()) {
-            throw new Invalid(Invalid.MAYBE_LISTED, "this gateway can't tell yet whether the symbol is listed");
-        }
         if (instrument == null) {
-            throw new Invalid(Invalid.UNKNOWN_SYMBOL, "there is no such instrument");
+            throw new Invalid(
+                    Invalid.UNKNOWN_SYMBOL,
+                    Permissions.NOT_LISTED,
+                    context.core().names.ofSymbol(symbol));
         }
         return instrument;
     }

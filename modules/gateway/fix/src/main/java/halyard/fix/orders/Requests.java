@@ -147,6 +147,11 @@ public final class Requests {
         return true;
     }
 
+    /** Counts a request as unanswered until the caller takes it, which must be by its deadline. */
+    void keepOpen(Request request) {
+        open.add(request);
+    }
+
     boolean isUnanswered(Request request) {
         return open.has(request);
     }

@@ -7,11 +7,13 @@ import halyard.fix.wire.Fields;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.gateway.directory.Instruments;
+import halyard.gateway.session.Session;
 import halyard.orders.RejectCause;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,42 +42,47 @@ public final class SecurityLists {
     }
 
     private final SessionContext context;
+    private final Session session;
     private final Refusals refusals;
     private final Instruments listed;
     private final ArrayDeque<Answer> unfinished = new ArrayDeque<>();
     private final BitSet toldToSubscriber = new BitSet();
     private @Nullable String subscription;
     private int toldVersion;
+    /** Counts the requests that start or end a subscription, so that one that had to wait undoes no later one. */
+    private int latestTurn;
 
-    SecurityLists(SessionContext context, Refusals refusals) {
+    private int turnInForce;
+
+    SecurityLists(SessionContext context, Session session, Refusals refusals) {
+        this.session = session;
         this.context = context;
         this.refusals = refusals;
         listed = context.core().instruments();
     }
 
-    void onRequest(FIXMessage message, long number) {
+    void onRequest(FIXMessage message, long number, long answerByNs) {
         AllowedTags.check(message, MsgType.SECURITY_LIST_REQUEST);
         String id = Fields.required(message, Tag.SECURITY_REQ_ID).toString();
         char scope = Fields.oneOf(message, Tag.SECURITY_LIST_REQUEST_TYPE, "01234");
         Interest interest = Interest.of(message);
-        Instrument one = scope == '0'
-                ? listed.bySymbol(Fields.required(message, Tag.SYMBOL).toString())
-                : null;
+        Consumer<RejectCause> retry =
+                cause -> refusals.retryQuery(number, MsgType.SECURITY_LIST_REQUEST, id, cause, null);
+        String symbol = scope == '0' ? Fields.required(message, Tag.SYMBOL).toString() : null;
+        Instrument one = symbol == null ? null : listed.bySymbol(symbol);
         if (scope != '0' && scope != '4') {
             sendEmpty(id, UNSUPPORTED);
         } else if (interest == Interest.NO_MORE) {
+            turnInForce = ++latestTurn;
             subscription = null;
             sendEmpty(id, VALID);
-        } else if (one == null && !context.core().directory.knowsAllListings()) {
-            refusals.retryQuery(number, MsgType.SECURITY_LIST_REQUEST, id, RejectCause.UNREACHABLE, null);
         } else if (one != null) {
             sendNext(new Answer(id, List.of(one)));
-        } else if (scope == '0') {
-            sendEmpty(id, NONE_FOUND);
-        } else if (unfinished.size() >= MAX_UNFINISHED) {
-            refusals.retryQuery(number, MsgType.SECURITY_LIST_REQUEST, id, RejectCause.OVERLOAD, null);
+        } else if (symbol != null) {
+            session.permissions.check(
+                    context.core().names.ofSymbol(symbol), answerByNs, () -> sendEmpty(id, NONE_FOUND), retry);
         } else {
-            listAll(id, interest == Interest.CHANGES_TOO);
+            listAllOnceFresh(id, interest == Interest.CHANGES_TOO, answerByNs, retry);
         }
     }
 
@@ -94,6 +101,23 @@ public final class SecurityLists {
                 unfinished.remove();
             }
         }
+    }
+
+    private void listAllOnceFresh(String id, boolean subscribes, long answerByNs, Consumer<RejectCause> retry) {
+        int turn = subscribes ? ++latestTurn : 0;
+        context.core().names.awaitListings(session.firmId(), answerByNs, missingShards -> {
+            if (!session.isOpen()) {
+                return;
+            }
+            if (!missingShards.isEmpty()) {
+                retry.accept(RejectCause.UNREACHABLE);
+            } else if (unfinished.size() >= MAX_UNFINISHED) {
+                retry.accept(RejectCause.OVERLOAD);
+            } else {
+                listAll(id, turn > turnInForce);
+                turnInForce = Math.max(turnInForce, turn);
+            }
+        });
     }
 
     private void listAll(String id, boolean subscribes) {

@@ -6,6 +6,7 @@ import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.directory.Permissions;
 import halyard.gateway.feed.StatusListener;
 import halyard.gateway.feed.StatusWatch;
 import halyard.gateway.session.Session;
@@ -49,12 +50,16 @@ final class SecurityStatuses {
         Instrument instrument = context.core().instruments().bySymbol(symbol);
         if (instrument != null) {
             ask(new Asker(number, id, instrument, answerByNs), interest);
-        } else if (context.core().directory.knowsAllListings()) {
-            begin(id, symbol, UNKNOWN).put(Tag.TEXT, "there is no such instrument");
-            context.sender().send();
-        } else {
-            refusals.retryQuery(number, MsgType.SECURITY_STATUS_REQUEST, id, RejectCause.UNREACHABLE, null);
+            return;
         }
+        session.permissions.check(
+                context.core().names.ofSymbol(symbol),
+                answerByNs,
+                () -> {
+                    begin(id, symbol, UNKNOWN).put(Tag.TEXT, Permissions.NOT_LISTED);
+                    context.sender().send();
+                },
+                cause -> refusals.retryQuery(number, MsgType.SECURITY_STATUS_REQUEST, id, cause, null));
     }
 
     private void ask(Asker asker, Interest interest) {

@@ -260,7 +260,9 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
     /** Null if it may yet be heard of. Release 0.1.0 kept no terms of what it delisted. */
     private @Nullable Instrument instrumentOf(int id) {
         Instrument listed = core.instruments().byId(id);
-        return listed != null || core.directory.mayBeListed(id) ? listed : new Instrument(id, Integer.toString(id));
+        return listed != null || !core.directory.knowsListingsOf(core.shardOf(id).rules)
+                ? listed
+                : new Instrument(id, Integer.toString(id));
     }
 
     private void askFresh(int shard) {

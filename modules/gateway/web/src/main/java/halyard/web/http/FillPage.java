@@ -106,8 +106,8 @@ final class FillPage extends QuietClient {
         Requests.Scope scope = Requests.scope(fields, core);
         int limit = (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT);
         FillCursor[] given = FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount);
-        if (scope.account() != 0 && !core.directory.mayBeOf(request.login().firm(), scope.account())) {
-            throw new BadRequest("the account is not the firm's");
+        if (scope.account() != 0) {
+            Requests.requireOwn(request.login().firm(), scope.account(), core);
         }
         StartSearch.find(
                 request,

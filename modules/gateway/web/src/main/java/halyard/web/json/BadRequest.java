@@ -1,7 +1,9 @@
 package halyard.web.json;
 
-import halyard.gateway.session.Client;
-import halyard.orders.RejectCause;
+import halyard.gateway.base.Deadline;
+import halyard.gateway.directory.UnknownName;
+import halyard.gateway.session.Session;
+import org.jspecify.annotations.Nullable;
 
 /** A request that can't be carried out as it stands. Its message is for the client. */
 public final class BadRequest extends RuntimeException {
@@ -10,30 +12,37 @@ public final class BadRequest extends RuntimeException {
 
     private static final int RETRY_MS = 20;
 
-    private final boolean mayPassLater;
+    /** If it has one, the reason holds only once that is denied. */
+    private final transient @Nullable UnknownName name;
 
     public BadRequest(String reason) {
-        this(reason, false);
+        this(reason, null);
     }
 
-    BadRequest(String reason, boolean mayPassLater) {
+    BadRequest(String reason, @Nullable UnknownName name) {
         super(reason, null, false, false);
-        this.mayPassLater = mayPassLater;
+        this.name = name;
     }
 
+    /** The answer may come after this call. */
     public void tell(Reply reply) {
-        if (mayPassLater) {
-            reply.reject(RejectCause.NO_PRIMARY, RETRY_MS, null);
-        } else {
+        if (name == null) {
             reply.invalid(reason());
+        } else {
+            name.check(
+                    reply.peer().loginOrPublic().firm().id(),
+                    reply.answerByNs(),
+                    () -> reply.invalid(reason()),
+                    cause -> reply.reject(cause, RETRY_MS, null));
         }
     }
 
-    public void tell(Client client, long request) {
-        if (mayPassLater) {
-            client.onReject(request, RejectCause.NO_PRIMARY, RETRY_MS, null);
+    /** The same through the session's client. */
+    public void tell(Session session, long request, Deadline deadline) {
+        if (name == null) {
+            session.invalid(request, reason());
         } else {
-            client.onInvalid(request, reason());
+            session.permissions.refuse(request, name, reason(), deadline);
         }
     }
 

@@ -1,5 +1,6 @@
 package halyard.web.json;
 
+import halyard.gateway.directory.Permissions;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.session.ChainRoots;
 import halyard.gateway.session.GatewayCore;
@@ -9,6 +10,7 @@ import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
+import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,10 +168,15 @@ public final class Requests {
     public static Instrument instrument(String symbol, GatewayCore core) {
         Instrument instrument = core.instruments().bySymbol(symbol);
         if (instrument == null) {
-            throw new BadRequest(
-                    "there is no instrument " + BadRequest.quote(symbol), !core.directory.knowsAllListings());
+            throw new BadRequest("there is no instrument " + BadRequest.quote(symbol), core.names.ofSymbol(symbol));
         }
         return instrument;
+    }
+
+    public static void requireOwn(Firm firm, int account, GatewayCore core) {
+        if (!firm.owns(account)) {
+            throw new BadRequest(Permissions.NOT_OWNED, core.names.ofAccount(firm.id(), account));
+        }
     }
 
     public static List<Cursor> cursors(Fields fields) {

@@ -19,6 +19,7 @@ import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
 import halyard.web.json.Requests;
 import halyard.web.net.Allowance;
+import halyard.web.net.Peer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,8 +75,17 @@ public final class MarketData {
             reply.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
             return;
         }
+        Peer peer = reply.peer();
+        core.names.awaitListings(peer.loginOrPublic().firm().id(), reply.answerByNs(), missing -> {
+            if (peer.isOpen()) {
+                // Many long lists may come due at once.
+                peer.inShare(() -> answer.accept(listOf(core, missing)));
+            }
+        });
+    }
+
+    private byte[] listOf(GatewayCore core, List<Integer> missing) {
         int version = core.instruments().version();
-        List<Integer> missing = core.directory.shardsOfUnknownListings();
         Listing listing = listings.get(core);
         if (listing == null || listing.version != version || !listing.missingShards.equals(missing)) {
             listing = new Listing(
@@ -84,7 +94,7 @@ public final class MarketData {
                     describe(core.instruments().all(), missing).finish());
             listings.put(core, listing);
         }
-        answer.accept(listing.json);
+        return listing.json;
     }
 
     /** Throws {@link BadRequest} for what is wrong at first sight. */

@@ -118,9 +118,10 @@ public final class MassQuotes {
             Instrument named = core.instruments().bySymbol(call.entries.get(i).symbol);
             return named == null ? Integer.MAX_VALUE - i : named.id();
         });
-        if (problem != null || !core.directory.mayBeOf(session.login.firm(), account)) {
-            throw new BadRequest(Objects.requireNonNullElse(problem, "the account is not the firm's"));
+        if (problem != null) {
+            throw new BadRequest(problem);
         }
+        Requests.requireOwn(session.login.firm(), account, core);
         call.unanswered = quotes.size();
         for (int i = 0; i < quotes.size(); i++) {
             Entry entry = call.entries.get(i);
@@ -133,7 +134,7 @@ public final class MassQuotes {
                 quote.clientId.set(id);
                 session.submit(number, quote, resubmission, deadline);
             } catch (BadRequest e) {
-                e.tell(session.client, number);
+                e.tell(session, number, deadline);
             }
         }
     }

@@ -199,7 +199,7 @@ final class SocketRequests {
         boolean snapshot = fields.flag(Field.SNAPSHOT, true);
         boolean status = fields.flag(Field.STATUS, false);
         fields.requireAllRead();
-        if (session.feed.problemOf(instruments, cursors) == null) {
+        if (session.feed.problemOf(cursors) == null) {
             askedForStatus = status;
         }
         session.feed.subscribe(request, instruments, cursors, snapshot);

@@ -50,6 +50,7 @@ final class ViewerSocket extends JsonSocket implements Viewer.Output, Reply {
     @Override
     public void answer(JsonOut message) {
         send(message.text("request", null).finish());
+        peer.setHandling(true);
     }
 
     @Override
@@ -86,6 +87,7 @@ final class ViewerSocket extends JsonSocket implements Viewer.Output, Reply {
             }
         } catch (BadRequest e) {
             if (isLetIn()) {
+                peer.setHandling(false); // Answers have no numbers here, so they must keep their order.
                 e.tell(this);
             } else {
                 close(Closing.MALFORMED, e.reason());
