@@ -1,34 +1,34 @@
-# A gateway that is merely behind calls a new instrument or account invalid
+# A gateway that was merely behind called a new instrument or account invalid
 
-**Found by** the model tester of the clients, on real processes. It is still open.
+**Found by** the model tester of the clients, on real processes.
 
 **How it showed.** An instrument was listed, and an order on it was acked in North. West then answered its status query and its cancel with a final "no such instrument".
-With no fault, that took 9 of 12 binary queries that came at once, and none of 12 that came a second later. An account that has just been granted gets "the account is not the firm's" in the same way.
-Nothing is lost, but the cancel isn't carried out, and a client doesn't retry an invalid request.
+With no fault, that took 9 of 12 binary queries that came at once, and none of 12 that came a second later. An account that had just been granted got "the account is not the firm's" in the same way.
+Nothing was lost, but the cancel wasn't carried out, and a client doesn't retry an invalid request.
 
-**Cause.** `DirectoryCopies.mayBeListed`, `knowsAllListings` and `mayBeOf` take the gateway's definitions for complete whenever it is in touch. The fixes for [a healed cut](rejoining-gateway-calls-acked-invalid.md) and
+**Cause.** The gateway took its definitions for complete whenever it was in touch. The fixes for [a healed cut](rejoining-gateway-calls-acked-invalid.md) and
 [a pause](paused-gateway-denies-new-listing.md) each covered one way to be behind. But a healthy stream is behind too. "There is none" answers a query, and so needs [a fresh position](../fresh-queries.md).
 
-**Until it is fixed,** wait until every gateway lists a new instrument, or gives a logon the new account, before trading on it.
+**Fix.** Every denial of a name goes through `directory/FreshNames`. It asks each shard that could define the name for a fresh position: one for an instrument's number, all for a symbol, and shard 0 for an account.
+Once the core has heard all definitions up to there, a name that is still unknown is invalid. If it has turned up, a shard is out of touch, or the answer is due, the request gets a retryable reject.
+A list of all instruments waits in the same way, because Python calls a symbol invalid that the list lacks. The guards `mayBeListed` and `mayBeOf` are gone, and so is the one for pauses.
 
-## The design to build
-
-Hold back the refusal, not the request. A plain order then pays nothing, and no later request has to wait to keep its place.
-
-1. When a name is unknown, ask `FreshRounds` of each shard that could define it: one for an instrument's number, all for a symbol, and shard 0 for an account.
-2. Wait until each stream has reached its position. A replica tells of a definition before it sends any later event.
-3. If the name is still unknown, the answer is invalid, as today. If it has turned up, or the answer is due first, it is a retryable reject.
-4. Each wait takes one of the session's places for queries (`Asker`), and past those the answer is `OVERLOAD`.
-
-A mistyped name then costs a query's wait, and its answer may follow those of later requests.
-
-| who denies a name | what it needs |
+| option | why not |
 | --- | --- |
-| `Permissions` | The steps above. A prototype of about 100 lines passed both tests below. Of the core, FIX and web suites it failed only `AnswersTest.badActionsAreInvalidAndNeverSent`, which expects refusals in the order of their requests. It was not simulated. |
-| `SessionFeed.problemOf` | It must be able to refuse a subscription later. |
-| The web port's `Requests.instrument`, `MassQuotes` and `FillPage` | `BadRequest.tell` must be able to answer later. Viewers have no session to count the wait against. |
-| FIX's `RequestReader`, `QuoteReader`, `SecurityLists` and `SecurityStatuses` | The refusal is written from the message while it is being read. It must be set aside as a request, as `InvalidRequests` does. |
+| Pause the connection, take a round, and read the message again | Each mistyped name would hold up the cancels behind it for a round trip, 70 ms in West. It also needs a way to pause and replay in each of four ports. |
+| Set only that message aside, and read it again | If the name turns up, the order runs behind later ones of its session. Reading also has effects, on chains of IDs and on a mass quote's other entries. |
+| Reject the first time, and deny once the name is known to be absent | It can be listed between the two, and a client that doesn't retry never learns of its mistake. |
+| A lease, as for keys | Each listing would have to wait the lease out, and a denial would depend on clocks. |
+| **Hold back only the refusal** | Chosen. The request is over as soon as it is read, and only the choice between two answers waits. |
 
-The prototype was left out of the product, since it mends no request that names a symbol.
+The first four were judged on paper.
 
-**Tests.** `LaggingSourceTest.anInstrumentThatWasJustListedIsNotCalledUnknown` and `anAccountThatWasJustGrantedIsNotCalledAnothers` are expected to fail.
+**Cost.** A plain order runs no new code. A mistyped name waits like a query, and later requests may be answered first.
+A viewer's answers have no numbers, so its socket pauses instead. One round serves all waiting names, a turn looks at 256 of them at most, and firms share 16,384 places on a thread.
+
+**Special cases.** An account that has ever been another firm's is denied at once. A binary subscription goes ahead if its instrument can't be denied, as it did at a gateway that was out of touch.
+But one that has waited is rejected if it starts from now, or if a later one has passed it.
+
+**What is left.** The Java library turns symbols into numbers itself, and throws at once for one that its gateway hasn't told it of. Its message now says just that. To wait instead, the binary protocol would need a query for a symbol.
+
+**Tests.** `LaggingSourceTest` for the binary port, and `NewNamesTest` for 22 kinds of HTTP, WebSocket and FIX request, with real replicas in simulated time.

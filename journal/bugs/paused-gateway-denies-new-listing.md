@@ -6,8 +6,8 @@
 
 **Cause.** Its clock for timeouts leaves pauses out, so it still counted as in touch, and it read its clients before the replicas' news.
 
-**Fix.** For one takeover timeout after a pause, an unknown instrument or account gets a retryable reject.
+**Fix.** For one takeover timeout after a pause, an unknown instrument or account gets a retryable reject. [A fresh position for each denial](new-listing-called-invalid.md) has since replaced that.
 
-**Cost.** So does a mistyped symbol then. A key that was added during the pause has not been tried.
+**Cost.** So did a mistyped symbol then. A key that was added during the pause has not been tried.
 
 **Test.** `DirectoryTest.justAfterAPauseItCallsNoInstrumentUnlisted`.
