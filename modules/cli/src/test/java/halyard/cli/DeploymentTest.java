@@ -60,7 +60,7 @@ class DeploymentTest {
                         "--engines=west=west.test",
                         "--gateways=north=gate.test")
                 .succeeds();
-        edit("warm_up_seconds = 12", "warm_up_seconds = 0");
+        edit("warm_up_seconds = 20", "warm_up_seconds = 0");
         edit("takeover_timeout_ms = 120", "takeover_timeout_ms = 400");
         startNode("north-engine-1", "old");
         for (String node : OTHERS) {

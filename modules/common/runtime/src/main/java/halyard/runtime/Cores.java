@@ -16,7 +16,7 @@ public final class Cores {
     /** With fewer, a third is too few for the work that goes there. */
     private static final int MIN_CORES_TO_SET_ASIDE = 24;
 
-    private static final int THIS_THREAD = 0;
+    public static final int THIS_THREAD = 0;
     private static final String DISK_CORE = "halyard.diskCore";
     private static final String ALLOWED = "Cpus_allowed_list:";
     private static final String DISK_WORK = "BLOCK:";
@@ -105,6 +105,21 @@ public final class Cores {
         BitSet cores = sharedMachine;
         if (cores != null && !CorePlan.isInForce()) {
             Scheduler.confine(THIS_THREAD, serves ? lastHalfOf(cores) : cores);
+        }
+    }
+
+    /**
+     * On a {@linkplain #shareMachine shared machine}, keeps a thread, and those that it starts, to one third of the cores.
+     *
+     * @param thread Linux's ID of it, or {@link #THIS_THREAD}
+     * @param third from 0, and 2 is the one that is {@linkplain #stepAside set aside}
+     */
+    public static void keepToThird(int thread, int third) {
+        BitSet cores = sharedMachine;
+        if (cores != null && !CorePlan.isInForce() && cores.cardinality() >= MIN_CORES_TO_SET_ASIDE) {
+            BitSet chosen = withoutFirst(cores, third, 3);
+            chosen.andNot(withoutFirst(cores, third + 1, 3));
+            Scheduler.confine(thread, chosen);
         }
     }
 

@@ -27,7 +27,7 @@ public record Tuning(
         int beatMicros,
         int recentHistoryMb,
         Geography geography) {
-    public static final Tuning DEFAULT = new Tuning(120, 0, 1024, 32, 12);
+    public static final Tuning DEFAULT = new Tuning(120, 0, 1024, 32, 20);
 
     public Tuning(int takeoverTimeoutMs, int spinMicros, int idMemoryMb, int journalSegmentMb, int warmUpSeconds) {
         this(takeoverTimeoutMs, spinMicros, idMemoryMb, journalSegmentMb, warmUpSeconds, 0, 8192, Geography.DEFAULT);

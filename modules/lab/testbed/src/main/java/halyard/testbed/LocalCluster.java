@@ -3,6 +3,7 @@ package halyard.testbed;
 import halyard.admin.ClusterException;
 import halyard.admin.ReplicaLink;
 import halyard.admin.ShardOperator;
+import halyard.admin.Wait;
 import halyard.monitor.ShardState;
 import halyard.node.Machine;
 import halyard.node.NodeKind;
@@ -106,6 +107,12 @@ public final class LocalCluster {
         readiness.await(patience);
         if (started.size() == nodes.size() && faults().equals(NetworkFaults.NONE)) {
             Settling.await(this, started);
+            // An engine serves while it warms up.
+            Wait.until(
+                    Duration.ofSeconds(venue().tuning().warmUpSeconds()),
+                    () -> started.stream()
+                            .filter(node -> node.kind() == NodeKind.ENGINE)
+                            .allMatch(node -> processes.hasEndedWarmUp(node.name())));
             readiness.await(patience).parallelStream().forEach(this::sendHome);
             readiness.await(patience);
         }

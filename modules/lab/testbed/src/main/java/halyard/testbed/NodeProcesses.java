@@ -4,6 +4,7 @@ import halyard.admin.ClusterException;
 import halyard.admin.Wait;
 import halyard.node.Machine;
 import halyard.node.NodeJvm;
+import halyard.node.WarmUp;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -171,8 +172,7 @@ final class NodeProcesses {
     String lastWords(String name) {
         Path log = paths.log(name);
         try {
-            String text = new String(Files.readAllBytes(log), StandardCharsets.UTF_8);
-            List<String> lines = text.substring(Math.max(0, text.lastIndexOf(START_MARK)))
+            List<String> lines = logSinceStart(name)
                     .lines()
                     .skip(1)
                     .filter(line -> !line.isEmpty() && !Character.isWhitespace(line.charAt(0)))
@@ -182,6 +182,20 @@ final class NodeProcesses {
         } catch (IOException e) {
             return log + " can't be read";
         }
+    }
+
+    /** Also true if that can't be known. */
+    boolean hasEndedWarmUp(String name) {
+        try {
+            return running(name).isEmpty() || WarmUp.hasEndedIn(logSinceStart(name));
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    private String logSinceStart(String name) throws IOException {
+        String text = new String(Files.readAllBytes(paths.log(name)), StandardCharsets.UTF_8);
+        return text.substring(Math.max(0, text.lastIndexOf(START_MARK)));
     }
 
     private List<ProcessId> running(List<String> names) {

@@ -13,6 +13,17 @@ public final class NodeJvm {
     private static final long LEAST_ENGINE_BUDGET_MB = 1024;
     private static final long OTHER_NODES_MB = 4096;
 
+    /**
+     * With these, what is compiled depends only on how often it has run, and not on how far behind the compilers are. Otherwise a
+     * warm-up on a busy machine ends with hot code uncompiled. See journal/first-load.md.
+     */
+    private static final List<String> FOR_A_WARM_UP = List.of(
+            "-XX:Tier3DelayOn=100000",
+            "-XX:Tier3LoadFeedback=100000",
+            "-XX:Tier4LoadFeedback=100000",
+            "-XX:TieredCompileTaskTimeout=60000",
+            "-XX:-UseDynamicNumberOfCompilerThreads");
+
     private NodeJvm() {}
 
     /**
@@ -24,13 +35,19 @@ public final class NodeJvm {
         return flags(
                 kind,
                 machine,
-                1,
+                true,
+                kind == NodeKind.FEED ? 2 : 1, // Most have few subscribers most of the time.
                 share(machine.memoryMb() / 8, 256, 8192),
                 share(MemoryBudget.leastMb(shards), halfMb / enginesOnHost, halfMb));
     }
 
     private static List<String> flags(
-            NodeKind kind, Machine machine, int firstHeapDivisor, long gatewayHeapMb, long engineBudgetMb) {
+            NodeKind kind,
+            Machine machine,
+            boolean warmsUp,
+            int firstHeapDivisor,
+            long gatewayHeapMb,
+            long engineBudgetMb) {
         List<String> flags = new ArrayList<>(List.of(
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "--enable-native-access=ALL-UNNAMED",
@@ -41,7 +58,15 @@ public final class NodeJvm {
                 // A safepoint stops every thread until the slowest has reached it, which may be clearing new memory for
                 // 50 ms.
                 "-XX:GuaranteedSafepointInterval=0",
-                "-XX:CICompilerCount=" + (machine.isSmall() ? 2 : 4)));
+                // A branch that is first taken in a spike or a takeover must not throw compiled code away.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                // With those limits, compiled code would throw its first exception with no stack trace.
+                "-XX:-OmitStackTraceInFastThrow",
+                "-XX:CICompilerCount=" + (machine.isSmall() ? 2 : warmsUp ? 6 : 4)));
+        if (warmsUp) {
+            flags.addAll(FOR_A_WARM_UP);
+        }
         long memoryMb = machine.memoryMb();
         flags.addAll(
                 switch (kind) {
@@ -51,11 +76,8 @@ public final class NodeJvm {
                                 firstHeapDivisor,
                                 share(memoryMb / 16, MemoryBudget.LEAST_DEFAULT_HEAP_MB, 8192),
                                 Math.max(LEAST_ENGINE_BUDGET_MB, engineBudgetMb));
-                    case GATEWAY ->
+                    case GATEWAY, FEED ->
                         collected(machine, firstHeapDivisor, gatewayHeapMb, share(memoryMb / 16, 512, 8192));
-                    // Most have few subscribers most of the time.
-                    case FEED ->
-                        collected(machine, 2 * firstHeapDivisor, gatewayHeapMb, share(memoryMb / 16, 512, 8192));
                     case LINK -> List.of("-XX:+UseSerialGC", "-Xmn8m", "-Xmx256m", "-XX:MaxDirectMemorySize=1g");
                 });
         return flags;
@@ -63,20 +85,28 @@ public final class NodeJvm {
 
     /** For a node that shares the machine with the eleven others. */
     public static List<String> flagsInLocalCluster(NodeKind kind, Machine machine) {
+        // A first spike must fit in the heap that was touched at the start, where there are cores to send one.
+        int firstHeapDivisor = switch (kind) {
+            case GATEWAY -> machine.isSmall() ? 8 : 2;
+            case FEED -> machine.isSmall() ? 16 : 4;
+            case ENGINE, LINK -> 8;
+        };
         List<String> flags = flags(
                 kind,
                 machine,
-                machine.isTiny() ? 32 : 8,
+                kind != NodeKind.LINK && machine.tuning(1).warmUpSeconds() > 0,
+                (machine.isTiny() ? 4 : 1) * firstHeapDivisor,
                 share(machine.memoryMb() / 32, 256, 2048),
                 (machine.memoryMb() - OTHER_NODES_MB) / Site.COUNT);
         if (machine.isTiny()) {
             // Twelve optimizing compilers would take these cores from the work that they are meant to speed up.
             flags.add("-XX:TieredStopAtLevel=1");
         }
-        // The launcher's archive of classes shortens the start, and is no loss where it doesn't fit.
+        // The launcher's archives of classes shorten the start, and are no loss where they don't fit.
+        String archive = kind == NodeKind.LINK ? "/classes.jsa" : "/zgc-classes.jsa";
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(flag -> flag.startsWith("-XX:SharedArchiveFile="))
-                .forEach(flags::add);
+                .forEach(flag -> flags.add(flag.replaceFirst("/(zgc-)?classes\\.jsa$", archive)));
         for (String nativeLibraries : List.of("java.library.path", "jna.boot.library.path")) {
             flags.add("-D" + nativeLibraries + "=" + System.getProperty(nativeLibraries, ""));
         }
@@ -93,11 +123,6 @@ public final class NodeJvm {
                 // Memory that was given back would have to be touched again in the next spike.
                 "-XX:-ZUncommit",
                 "-XX:ConcGCThreads=" + (machine.isSmall() ? 1 : 2),
-                // A branch that is first taken in a takeover must not throw compiled code away.
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0",
-                // With those limits, compiled code would throw its first exception with no stack trace.
-                "-XX:-OmitStackTraceInFastThrow",
                 // Less inlining of large methods, which shortens the warm-up.
                 "-XX:InlineSmallCode=1000",
                 // Or the warm-up's compiler directives would print a line for each method that they cover. The JVM's

@@ -73,7 +73,10 @@ public final class ScratchVenue implements AutoCloseable {
         }
         this.security = security;
         List<EngineNode> engines = new ArrayList<>();
-        List<GatewayNode> gateways = List.of(new GatewayNode("gateway", Site.NORTH, freeAddress(), ports));
+        // With two, each gets only excerpts of the events, as a real one does.
+        List<GatewayNode> gateways = List.of(
+                new GatewayNode("gateway", Site.NORTH, freeAddress(), ports),
+                new GatewayNode("second-gateway", Site.SOUTH, freeAddress()));
         for (Site site : Site.values()) {
             engines.add(new EngineNode(site.toString(), site, freeAddress(), List.of(0)));
         }
@@ -86,7 +89,7 @@ public final class ScratchVenue implements AutoCloseable {
         folder = new ScratchFolder(Path.of(System.getProperty("java.io.tmpdir")));
     }
 
-    /** Its gateway has the binary port, and those of these services that take orders. */
+    /** Its first gateway has the binary port, and those of these services that take orders. */
     public static ScratchVenue start(Security security, Set<Service> services) throws IOException {
         return start(security, services, true);
     }
@@ -113,8 +116,9 @@ public final class ScratchVenue implements AutoCloseable {
         try {
             if (scratch.hasShard) {
                 Arrays.stream(Site.values()).forEach(scratch::startReplica);
+                scratch.startGateway(scratch.venue.gateways().get(1), List.of());
             }
-            scratch.startGateway();
+            scratch.startGateway(scratch.venue.gateways().get(0), scratch.adapters);
             return scratch;
         } catch (RuntimeException e) {
             scratch.close();
@@ -170,15 +174,14 @@ public final class ScratchVenue implements AutoCloseable {
         folder.close();
     }
 
-    private void startGateway() {
-        GatewayNode node = venue.gateways().get(0);
+    private void startGateway(GatewayNode node, List<TextAdapter> textPorts) {
         var host = new Host(node.name(), node.site(), VenueWatch.fixed(venue), failure -> {}).withWorkers(1);
         host.logins().follow(DirectoryPlan.of(venue), 0);
         if (hasShard) {
             NettyLoop loop = newLoop();
             loop.start(started -> GatewayProcess.listen(host, loop, node.address()));
         }
-        for (TextAdapter adapter : adapters) {
+        for (TextAdapter adapter : textPorts) {
             if (!scriptsOf(adapter, 1).isEmpty()) {
                 NettyLoop loop = newLoop();
                 loop.start(started -> adapter.serveOn(loop, host, addressOf(adapter)));
@@ -198,6 +201,7 @@ public final class ScratchVenue implements AutoCloseable {
 
     private void startReplica(Site site) {
         NettyLoop loop = newLoop();
+        loop.setBeat(TUNING.beatNs(site));
         FileDisk disk = FileDisk.scratch(folder().resolve(site.toString()));
         loop.start(started -> {
             var crew = new Crew(venue, site, started);
@@ -211,6 +215,7 @@ public final class ScratchVenue implements AutoCloseable {
         var loop = new NettyLoop("warm-up", 0, failure -> System.out.println("the warm-up failed: " + failure));
         loop.secureWith(security);
         loop.mute();
+        loop.wakePromptly();
         loops.add(loop);
         return loop;
     }

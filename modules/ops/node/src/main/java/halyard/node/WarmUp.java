@@ -2,77 +2,133 @@ package halyard.node;
 
 import halyard.client.AttemptObserver;
 import halyard.orders.Action;
+import halyard.orders.Site;
+import halyard.runtime.Cores;
 import halyard.runtime.Failures;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
 import halyard.venue.Service;
 import halyard.venue.Venue;
 import java.io.IOException;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.concurrent.TimeoutException;
 import javax.management.JMException;
-import javax.management.ObjectName;
 
 /**
  * Trades on a {@link ScratchVenue} inside a starting node until the JIT compiler has little left to do. Code that is
  * not yet compiled carries a fraction of the peak, and a spike gives no warning.
  */
-final class WarmUp {
-    private static final int QUIET_COMPILER_MS = 150;
+public final class WarmUp {
+    private static final String WARMED_UP = "warmed up";
+    private static final String GAVE_UP = "goes on without a full warm-up";
 
-    private static final int MAX_LOADING_SECONDS = 10;
+    /** The first IDs are looked up on disk only in the fourth. */
+    private static final int FEWEST_ROUNDS = 5;
+
+    /** Of the compilers' work for one round. What they have left by then is rare code. */
+    private static final long QUIET_MS = 500;
+
+    private static final int THIRD_SET_ASIDE = 2;
+    private static final long MAX_LOADING_NS = TimeUnit.SECONDS.toNanos(10);
 
     private WarmUp() {}
 
-    static void startBeside(Venue venue, NodeKind kind, Security security) {
-        var thread = new Thread(() -> run(venue, kind, security, Set.of()), "warm-up");
-        thread.setDaemon(true);
-        thread.start();
+    /** A warm-up that fails costs only speed, so it never stops the node. */
+    static CompletableFuture<Void> start(
+            Venue venue, NodeKind kind, Site site, Security security, Set<Service> services) {
+        return CompletableFuture.runAsync(
+                () -> run(venue.tuning().warmUpSeconds(), kind, site, security, services), work -> {
+                    var thread = new Thread(work, "warm-up");
+                    thread.setDaemon(true);
+                    thread.start();
+                });
     }
 
-    /** A warm-up that fails costs only speed, so it never stops the node. */
-    static void run(Venue venue, NodeKind kind, Security security, Set<Service> services) {
-        long startNs = System.nanoTime();
-        long endNs = startNs + TimeUnit.SECONDS.toNanos(venue.tuning().warmUpSeconds());
-        if (endNs == startNs) {
+    private static void run(int seconds, NodeKind kind, Site site, Security security, Set<Service> services) {
+        if (seconds == 0) {
             if (kind == NodeKind.GATEWAY && !services.isEmpty()) {
                 loadClasses(services);
             }
             return;
         }
-        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        long startNs = System.nanoTime();
+        // On one machine, a site that comes back leaves the other cores to the sites that serve.
+        Cores.keepToThird(Cores.THIS_THREAD, site.ordinal());
+        String outcome;
         try (var scratch = ScratchVenue.start(security.forRehearsal(), services)) {
-            spareTheCompiler(kind, scratch.folder());
-            var flow = new WarmUpFlow();
-            long compiledMs;
-            do {
-                compiledMs = compiler.getTotalCompilationTime();
-                Runnable round = () -> WarmUpRound.play(scratch, flow, AttemptObserver.NONE);
+            boolean isQuiet = playUntilQuiet(scratch, kind, site, startNs + TimeUnit.SECONDS.toNanos(seconds));
+            outcome = WARMED_UP + " in " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) + " ms"
+                    + (isQuiet ? "" : ", which is all that warm_up_seconds allows");
+        } catch (IOException | JMException | RuntimeException e) {
+            outcome = GAVE_UP + ": " + Failures.describe(e);
+        }
+        System.gc(); // Gives back the scratch venue's direct memory.
+        System.out.println(outcome);
+    }
+
+    /** Whether this output of a node shows that its warm-up is over, for better or worse. */
+    public static boolean hasEndedIn(String log) {
+        return log.contains(WARMED_UP) || log.contains(GAVE_UP);
+    }
+
+    /** Loads most of the classes that any node runs. */
+    public static void playOneRound() throws IOException {
+        try (var scratch = ScratchVenue.start(Security.NONE, EnumSet.allOf(Service.class))) {
+            WarmUpRound.play(scratch, new WarmUpFlow(), AttemptObserver.NONE, MAX_LOADING_NS);
+        }
+    }
+
+    /** The compilers finish what each round gave them before the next is played. Returns false if the time ran out. */
+    private static boolean playUntilQuiet(ScratchVenue scratch, NodeKind kind, Site site, long endNs)
+            throws IOException, JMException {
+        Compilers.spare(stageOf(kind), scratch.folder());
+        var compilers = new Compilers();
+        var flow = new WarmUpFlow();
+        Runnable round = () -> WarmUpRound.play(scratch, flow, AttemptObserver.NONE, endNs - System.nanoTime());
+        compilers.keepToThirdOfCores(site.ordinal());
+        try {
+            for (int played = 1; System.nanoTime() < endNs; played++) {
+                long workedMs = compilers.workedMs();
                 if (kind == NodeKind.FEED) {
                     WarmUpAudience.watch(scratch, round);
                 } else {
                     round.run();
                 }
-            } while (System.nanoTime() < endNs && compiler.getTotalCompilationTime() - compiledMs > QUIET_COMPILER_MS);
-            System.out.println("warmed up in " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) + " ms");
-        } catch (IOException | JMException | RuntimeException e) {
-            System.out.println("goes on without a full warm-up: " + Failures.describe(e));
+                compilers.awaitIdle(endNs);
+                if (played >= FEWEST_ROUNDS && compilers.workedMs() - workedMs <= QUIET_MS) {
+                    return true;
+                }
+            }
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof TimeoutException)) {
+                throw e;
+            }
+        } finally {
+            compilers.keepToThirdOfCores(THIRD_SET_ASIDE);
         }
-        System.gc(); // Gives back the scratch venue's direct memory.
+        return false;
+    }
+
+    /** The code that only the scratch venue runs in this kind of node. */
+    private static List<String> stageOf(NodeKind kind) {
+        String engine = "engine history book journal replication";
+        String others = switch (kind) {
+            case ENGINE -> "gateway clientprotocol adapter";
+            case FEED -> engine + " gateway/orders web/orders";
+            case GATEWAY, LINK -> engine;
+        };
+        return List.of((others + " client node").split(" "));
     }
 
     /** Has each text port reject one order. It is brief, and matters most where cores are too few for more. */
     static boolean loadClasses(Set<Service> services) {
-        var done = new CompletableFuture<Boolean>().orTimeout(MAX_LOADING_SECONDS, TimeUnit.SECONDS);
+        var done = new CompletableFuture<Boolean>().orTimeout(MAX_LOADING_NS, TimeUnit.NANOSECONDS);
         try (var scratch = ScratchVenue.startWithoutShard(services);
                 var loop = new NettyLoop("warm-up", 0, done::completeExceptionally)) {
             var order = new Action();
@@ -95,21 +151,5 @@ final class WarmUp {
             System.out.println("goes on without a warm-up: " + Failures.describe(e));
             return false;
         }
-    }
-
-    /** Keeps the optimizing compiler for the code that this node will run. The other parts are only the stage. */
-    private static void spareTheCompiler(NodeKind kind, Path folder) throws IOException, JMException {
-        String others = kind == NodeKind.ENGINE ? "gateway clientprotocol" : "engine history book journal replication";
-        String patterns = Arrays.stream((others + " client node").split(" "))
-                .map(name -> "\"halyard/" + name + "/*.*\"")
-                .collect(Collectors.joining(", "));
-        Path directives =
-                Files.writeString(folder.resolve("directives"), "{match: [" + patterns + "], c2: {Exclude: true}}");
-        ManagementFactory.getPlatformMBeanServer()
-                .invoke(
-                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                        "compilerDirectivesAdd",
-                        new Object[] {new String[] {directives.toString()}},
-                        new String[] {String[].class.getName()});
     }
 }

@@ -16,38 +16,41 @@ import halyard.runtime.Loop;
 import halyard.runtime.NettyLoop;
 import halyard.venue.GatewayNode;
 import halyard.venue.Instrument;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** One round of trading on a {@link ScratchVenue}: a steady flow, with an auction, a handover, queries and a burst in it. */
+/**
+ * One round of trading on a {@link ScratchVenue}, with an auction, a handover, queries and a burst in it. It keeps only a few
+ * actions under way. Code that runs once a turn then gets its thousands of calls however slow the machine is, and the cores are
+ * left to the compiler.
+ */
 final class WarmUpRound implements Duty {
+    private static final int WINDOW = 12;
+    private static final int HANDOVER_AT = 4000;
+    private static final int BURST_AT = 12_000;
     /** More than a gateway may have in flight, so that its queue is used. */
-    private static final int BURST = 10_000;
+    private static final int BURST = 4000;
 
+    private static final int ACTIONS = BURST_AT + BURST;
+    private static final int TRADERS = 4;
     private static final long MS = 1_000_000;
-    private static final long NS_PER_ACTION = 25_000;
-    private static final long HANDOVER_NS = 200 * MS;
-    private static final long BURST_NS = 500 * MS;
-    private static final long LENGTH_NS = 700 * MS;
     private static final long PATIENCE_NS = 3000 * MS;
-    private static final int MAX_SECONDS = 20;
 
     private final ScratchVenue scratch;
     private final WarmUpFlow flow;
     private final CompletableFuture<List<Integer>> done;
     private final Action action = new Action();
-    private final List<ClientCore> traders;
+    private final List<ClientCore> traders = new ArrayList<>();
     /** Its orders expire on their way, which draws rejects however fast the venue is. */
     private final ClientCore hurried;
 
-    private final List<ClientCore> clients;
+    private final List<ClientCore> clients = new ArrayList<>();
     private final List<WarmUpClient> textClients;
     private boolean started;
-    private long startNs;
-    private long lastElapsedNs;
-    private long sent;
+    private int sent;
 
     private WarmUpRound(
             NettyLoop loop,
@@ -58,19 +61,24 @@ final class WarmUpRound implements Duty {
         this.scratch = scratch;
         this.flow = flow;
         this.done = done;
-        traders = List.of(connect(loop, 1, PATIENCE_NS, observer), connect(loop, 2, PATIENCE_NS, observer));
+        List<GatewayNode> gateways = scratch.venue().gateways();
+        for (int session = 1; session <= TRADERS; session++) {
+            traders.add(connect(loop, gateways.get(session % 2), session, PATIENCE_NS, observer));
+        }
         traders.get(1).shareSession(); // Attempts with and without a generation take different branches.
-        hurried = connect(loop, 3, MS, observer);
+        traders.get(0).subscribe(Subscription.WHOLE_VENUE, update -> {});
+        hurried = connect(loop, gateways.get(0), TRADERS + 1, MS, observer);
+        clients.addAll(traders);
+        clients.add(hurried);
         textClients = scratch.dialTextPorts(loop, flow.nextTextSession());
-        clients = List.of(traders.get(0), traders.get(1), hurried);
-        traders.get(1).subscribe(Subscription.WHOLE_VENUE, update -> {});
     }
 
-    /** Blocks until every binary action has had its answer. Returns how many answers each text client has had. */
-    static List<Integer> play(ScratchVenue scratch, WarmUpFlow flow, AttemptObserver observer) {
-        var done = new CompletableFuture<List<Integer>>().orTimeout(MAX_SECONDS, TimeUnit.SECONDS);
+    /** Blocks until every binary action has had its answer, or throws a timeout. Returns how many answers each text client has had. */
+    static List<Integer> play(ScratchVenue scratch, WarmUpFlow flow, AttemptObserver observer, long limitNs) {
+        var done = new CompletableFuture<List<Integer>>().orTimeout(limitNs, TimeUnit.NANOSECONDS);
         try (var loop = new NettyLoop("warm-up", 0, done::completeExceptionally)) {
             loop.mute();
+            loop.wakePromptly();
             loop.start(started -> new WarmUpRound(loop, scratch, flow, observer, done));
             return done.join();
         }
@@ -78,62 +86,60 @@ final class WarmUpRound implements Duty {
 
     @Override
     public long work(long nowNs) {
+        started = started
+                || (clients.stream().allMatch(ClientCore::isReady)
+                        && textClients.stream().allMatch(WarmUpClient::isReady));
         if (started) {
-            trade(nowNs - startNs);
-        } else {
-            started = clients.stream().allMatch(ClientCore::isReady)
-                    && textClients.stream().allMatch(WarmUpClient::isReady);
-            startNs = nowNs;
+            trade();
         }
-        long nextNs = nowNs + MS / 10;
+        long nextNs = nowNs + MS;
         for (ClientCore client : clients) {
             nextNs = Math.min(nextNs, client.work(nowNs));
         }
         return nextNs;
     }
 
-    private void trade(long elapsedNs) {
-        if (reaches(MS, elapsedNs)) {
-            scratch.command(WarmUpMarket.controls());
+    private void trade() {
+        int room = WINDOW;
+        for (ClientCore trader : traders) {
+            room -= trader.outstanding();
         }
-        if (reaches(HANDOVER_NS, elapsedNs)) {
-            scratch.handOver();
+        if (sent == ACTIONS && room == WINDOW && hurried.outstanding() == 0) {
+            done.complete(textClients.stream().map(WarmUpClient::answers).toList());
         }
-        if (reaches(LENGTH_NS, elapsedNs)) {
-            ask(traders.get(0));
-        }
-        lastElapsedNs = elapsedNs;
-        long due = Math.min(elapsedNs, LENGTH_NS) / NS_PER_ACTION + (elapsedNs < BURST_NS ? 0 : BURST);
-        for (; sent < due; sent++) {
-            ClientCore client = sent % 100 == 0 ? hurried : traders.get((int) (sent & 1));
-            boolean resubmission = flow.next(action);
-            if (goesAsText(resubmission)) {
-                continue;
+        for (; sent < ACTIONS && (room > 0 || sent > BURST_AT); room--) {
+            switch (sent) {
+                case 0 -> scratch.command(WarmUpMarket.controls());
+                case HANDOVER_AT -> scratch.handOver();
+                case BURST_AT -> ask(traders.get(0));
+                default -> {}
             }
-            // A client turns down an ID that it still has outstanding, which costs the round nothing.
-            if (resubmission) {
-                client.resubmit(action, sent);
-            } else {
-                client.submit(action, sent);
-            }
+            send(sent++);
         }
         textClients.forEach(WarmUpClient::flush);
-        if (elapsedNs >= LENGTH_NS && clients.stream().allMatch(client -> client.outstanding() == 0)) {
-            done.complete(textClients.stream().map(WarmUpClient::answers).toList());
+    }
+
+    private void send(int number) {
+        boolean resubmission = flow.next(action);
+        if (number < BURST_AT && goesAsText(resubmission)) {
+            return;
+        }
+        ClientCore client = number % 100 == 0 ? hurried : traders.get(number < BURST_AT ? action.account % TRADERS : 1);
+        // A client turns down an ID that it still has outstanding, which costs the round nothing.
+        if (resubmission) {
+            client.resubmit(action, number);
+        } else {
+            client.submit(action, number);
         }
     }
 
     /** An account keeps to one port, as a real one does. */
     private boolean goesAsText(boolean resubmission) {
-        int port = action.account % (textClients.size() + traders.size());
+        int port = action.account % (textClients.size() + TRADERS);
         Instrument instrument = scratch.venue().instruments().get(action.instrument - 1);
         return port < textClients.size()
                 && !action.hasTerms()
                 && textClients.get(port).submit(action, instrument, resubmission);
-    }
-
-    private boolean reaches(long momentNs, long elapsedNs) {
-        return lastElapsedNs < momentNs && elapsedNs >= momentNs;
     }
 
     private void ask(ClientCore client) {
@@ -143,8 +149,8 @@ final class WarmUpRound implements Duty {
         client.massCancel(MassCancel.ofAccount(action.account, 0, id), ignored());
     }
 
-    private ClientCore connect(Loop loop, int session, long patienceNs, AttemptObserver observer) {
-        GatewayNode gateway = scratch.venue().gateways().get(0);
+    private static ClientCore connect(
+            Loop loop, GatewayNode gateway, int session, long patienceNs, AttemptObserver observer) {
         ClientSettings settings = ClientSettings.of(
                         List.of(new GatewayAddress(gateway.site(), gateway.address())),
                         gateway.site(),

@@ -1,6 +1,7 @@
 package halyard.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.client.Ack;
 import halyard.client.AttemptObserver;
@@ -17,6 +18,8 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -39,7 +42,7 @@ class WarmUpRoundTest implements AttemptObserver {
         try (var scratch = ScratchVenue.start(Security.NONE, TEXT)) {
             var flow = new WarmUpFlow();
             for (int round = 0; round < 4; round++) {
-                textAnswers = WarmUpRound.play(scratch, flow, this);
+                textAnswers = WarmUpRound.play(scratch, flow, this, TimeUnit.SECONDS.toNanos(60));
             }
         }
 
@@ -61,6 +64,20 @@ class WarmUpRoundTest implements AttemptObserver {
         assertThat(rejects).isPositive();
         assertThat(oldestRepeat).isGreaterThan(20_000);
         assertThat(epochs).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    @Timeout(120)
+    void aRoundThatRunsOutOfTimeSaysSo() throws IOException {
+        try (var scratch = ScratchVenue.start(Security.NONE, Set.of())) {
+            assertThatThrownBy(() -> WarmUpRound.play(scratch, new WarmUpFlow(), this, 0))
+                    .hasCauseInstanceOf(TimeoutException.class);
+        }
+    }
+
+    @Test
+    void theCompilersAreFoundAmongTheThreads() {
+        assertThat(new Compilers().workedMs()).isPositive();
     }
 
     @Test

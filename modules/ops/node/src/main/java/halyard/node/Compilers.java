@@ -1,0 +1,90 @@
+package halyard.node;
+
+import halyard.runtime.Cores;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.management.JMException;
+import javax.management.ObjectName;
+
+/** This JVM's compiler threads. Linux tells what they do at no cost, where the JVM would stop every thread to say it. */
+final class Compilers {
+    private static final long POLL_NS = 20_000_000;
+    private static final long MS_A_TICK = 10;
+
+    // The places in a thread's "stat", after its name.
+    private static final int STATE = 0;
+    private static final int USER_TICKS = 11;
+    private static final int SYSTEM_TICKS = 12;
+
+    private final List<Path> threads = new ArrayList<>();
+
+    /** With the flags of {@link NodeJvm} they all exist from the start. */
+    Compilers() {
+        try (var all = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : all) {
+                if (read(thread, "comm").matches("(?s)C[12] Compiler.*")) {
+                    threads.add(thread);
+                }
+            }
+        } catch (IOException notLinux) {
+            // They then always seem idle, and the warm-up plays its fewest rounds.
+        }
+    }
+
+    void keepToThirdOfCores(int third) {
+        threads.forEach(thread ->
+                Cores.keepToThird(Integer.parseInt(thread.getFileName().toString()), third));
+    }
+
+    /** Their CPU time so far, which a busy machine doesn't stretch. */
+    long workedMs() {
+        return MS_A_TICK
+                * stats().mapToLong(stat -> Long.parseLong(stat[USER_TICKS]) + Long.parseLong(stat[SYSTEM_TICKS]))
+                        .sum();
+    }
+
+    /** Waits until none of them runs or wants a core, or until that time. */
+    void awaitIdle(long endNs) {
+        while (System.nanoTime() < endNs && stats().anyMatch(stat -> stat[STATE].equals("R"))) {
+            LockSupport.parkNanos(POLL_NS);
+        }
+    }
+
+    /** Keeps the optimizing compiler off these parts of the product, such as {@code gateway/orders}. */
+    static void spare(List<String> packages, Path folder) throws IOException, JMException {
+        String patterns =
+                packages.stream().map(name -> "\"halyard/" + name + "/*.*\"").collect(Collectors.joining(", "));
+        Path directives =
+                Files.writeString(folder.resolve("directives"), "{match: [" + patterns + "], c2: {Exclude: true}}");
+        ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                        "compilerDirectivesAdd",
+                        new Object[] {new String[] {directives.toString()}},
+                        new String[] {String[].class.getName()});
+    }
+
+    private Stream<String[]> stats() {
+        return threads.stream()
+                .map(thread -> read(thread, "stat"))
+                .filter(stat -> !stat.isEmpty())
+                .map(stat -> stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1));
+    }
+
+    /** Empty if the thread has ended. */
+    private static String read(Path thread, String file) {
+        try {
+            return Files.readString(thread.resolve(file), StandardCharsets.ISO_8859_1);
+        } catch (IOException ended) {
+            return "";
+        }
+    }
+}
