@@ -220,6 +220,8 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         loader = self.start_loader(database)
         makers_database = self.enterContext(another(database, "maker"))
         makers_loader = self.start_loader(makers_database, "firm.key", "--from", "2001-01-01T00:00:00+01:00")
+        trades_database = self.enterContext(another(database, "trades"))
+        trades_loader = self.start_loader(trades_database, "clearing.key", "--only-trades")
         maker = await self.start_market_maker()
         fills: list[Ack | Fill] = []
         feed: list[Snapshot | Update] = []
@@ -272,12 +274,14 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         makers = [(fill.trade_id, "firm-1", 9, fill.quantity, fill.side == "sell") for fill in taken]
         takers = [(fill.trade_id, "firm-2", RIVAL_ACCOUNT, fill.quantity, fill.side == "buy") for fill in taken]
         where = " where instrument = 'I0001'"
-        for each, expected in ((loader, makers + takers), (makers_loader, makers)):
+        for each, expected in ((loader, makers + takers), (makers_loader, makers), (trades_loader, makers + takers)):
             await until(lambda: (taken[-1].trade_id,) in each.rows("select trade_id from halyard.fills"))
             await until(lambda: not each.rows("select from halyard.orders" + where + " and status = 'open'"))
             columns = "select trade_id, firm, account, quantity, side = 'buy' from halyard.fills"
             self.assertCountEqual(each.rows(columns + where), expected)
             self.assertIn((9, inventory), each.rows("select account, quantity from halyard.positions" + where))
+        self.assertEqual(trades_loader.rows("select from halyard.orders"), [])
+        for each in (loader, makers_loader):
             filled = each.rows("select sum(filled_quantity) from halyard.orders" + where + " and account = 9")
             self.assertEqual(filled, [(sum(fill.quantity for fill in taken),)])
         public = [event.trade_id for update in feed if isinstance(update, Update) for event in update.events]
