@@ -26,9 +26,18 @@ The first four were judged on paper.
 **Cost.** A plain order runs no new code. A mistyped name waits like a query, and later requests may be answered first.
 A viewer's answers have no numbers, so its socket pauses instead. One round serves all waiting names, a turn looks at 256 of them at most, and firms share 16,384 places on a thread.
 
+On real processes, on a busy machine, an order on a new instrument was acked in North, and then queried and cancelled at once in West, over HTTP:
+
+| | before | after, with two shards |
+| --- | --- | --- |
+| queries called invalid | 5 of 6 | 0 of 10 |
+| cancels called invalid | 5 of 6 | 0 of 10. Each was rejected, and then went through. |
+| a mistyped symbol's median wait in North and in West, of 20 | 3 ms and 2 ms | 3 ms and 73 ms |
+
 **Special cases.** An account that has ever been another firm's is denied at once. A binary subscription goes ahead if its instrument can't be denied, as it did at a gateway that was out of touch.
 But one that has waited is rejected if it starts from now, or if a later one has passed it.
 
 **What is left.** The Java library turns symbols into numbers itself, and throws at once for one that its gateway hasn't told it of. Its message now says just that. To wait instead, the binary protocol would need a query for a symbol.
 
 **Tests.** `LaggingSourceTest` for the binary port, and `NewNamesTest` for 22 kinds of HTTP, WebSocket and FIX request, with real replicas in simulated time.
+With the wait taken out, 6 of the 11 and 60 of the 62 tests fail. The random seeds don't check this, since their clients name only what they have been told of.
