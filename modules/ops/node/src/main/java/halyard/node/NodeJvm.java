@@ -14,12 +14,11 @@ public final class NodeJvm {
     private static final long OTHER_NODES_MB = 4096;
 
     /**
-     * With these, what is compiled depends only on how often it has run, and not on how far behind the compilers are. Otherwise a
+     * With these, what is optimized depends only on how often it has run, and not on how far behind the compilers are. Otherwise a
      * warm-up on a busy machine ends with hot code uncompiled. See journal/first-load.md.
      */
     private static final List<String> FOR_A_WARM_UP = List.of(
             "-XX:Tier3DelayOn=100000",
-            "-XX:Tier3LoadFeedback=100000",
             "-XX:Tier4LoadFeedback=100000",
             "-XX:TieredCompileTaskTimeout=60000",
             "-XX:-UseDynamicNumberOfCompilerThreads");
