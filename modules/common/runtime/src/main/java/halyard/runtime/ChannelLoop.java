@@ -47,6 +47,9 @@ public abstract class ChannelLoop implements Loop {
     /** Asks for turns to come about this far apart, so that each carries more and no sender has to wake the loop. */
     public void spaceTurns(long gapNs) {}
 
+    /** Says whether no ack waits for this loop, so that it may keep out of their way while it is idle. Those that it spawns inherit that. */
+    public void setMayStepAside(boolean may) {}
+
     protected abstract boolean isRunning();
 
     /** Takes an accepted channel that a loop has let go of. The step runs afterwards, even if the channel has closed. */

@@ -97,14 +97,17 @@ public final class Cores {
         }
     }
 
-    /**
-     * On a {@linkplain #shareMachine shared machine}, keeps the calling thread to the last half of the cores while it serves a
-     * crowd. Its turns are long, and sequencers, matchers and clients would wait behind them. See journal/crowd-tail.md.
-     */
-    static void serveCrowd(boolean serves) {
+    /** Moves the calling thread, but only on a {@linkplain #shareMachine shared machine}. */
+    static void moveTo(LoopPlace.Zone zone) {
         BitSet cores = sharedMachine;
         if (cores != null && !CorePlan.isInForce()) {
-            Scheduler.confine(THIS_THREAD, serves ? lastHalfOf(cores) : cores);
+            Scheduler.confine(
+                    THIS_THREAD,
+                    switch (zone) {
+                        case ANYWHERE -> cores;
+                        case LAST_HALF -> lastHalfOf(cores);
+                        case LAST_THIRD -> lastThirdOf(cores);
+                    });
         }
     }
 

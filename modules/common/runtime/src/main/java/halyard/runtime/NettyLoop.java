@@ -46,6 +46,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private final Sockets sockets;
     private final LoopMeter meter;
     private final Links links = new Links(this);
+    private final LoopPlace place = new LoopPlace(ThreadCpu::ofThisThreadNs, Cores::moveTo);
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     /** Those that aren't loose. */
     private final List<ThreadWorker> ownWorkers = new CopyOnWriteArrayList<>();
@@ -268,6 +269,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         second.muted = muted;
         second.logsLongTurns = logsLongTurns;
         second.setBeat(leastBeatNs);
+        second.setMayStepAside(place.mayStepAside());
         second.secureWith(sockets.doorkeeper().security());
         second.wakePromptly();
         spawned.add(second);
@@ -321,11 +323,13 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
 
     @Override
     public void spaceTurns(long gapNs) {
-        boolean servedCrowd = beatNs >= CROWD_BEAT_NS;
         beatNs = Math.max(leastBeatNs, gapNs);
-        if (servedCrowd != (beatNs >= CROWD_BEAT_NS)) {
-            Cores.serveCrowd(!servedCrowd);
-        }
+        place.setServesCrowd(gapNs >= CROWD_BEAT_NS && leastBeatNs < CROWD_BEAT_NS);
+    }
+
+    @Override
+    public void setMayStepAside(boolean may) {
+        place.setMayStepAside(may);
     }
 
     /** Spares a loop on the path of an ack the wait for a core when it wakes. */
@@ -423,6 +427,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
                 noteTime();
                 long beganNs = recentNs;
                 deadlineNs = finishTurn(duty);
+                place.review(beganNs);
                 long tookNs = nanoTime() - (hurries ? nowNs : beganNs);
                 if (tookNs > LONG_TURN_NS && logsLongTurns) {
                     log("took " + TimeUnit.NANOSECONDS.toMillis(tookNs) + " ms over one turn of " + name);

@@ -8,6 +8,10 @@ import java.util.TreeMap;
 
 /** The CPU time of the live Java threads that have one name. */
 public record ThreadCpu(long totalNs, long userNs) {
+    static long ofThisThreadNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
     /** It asks for no stacks, so it stops no thread. */
     public static Map<String, ThreadCpu> byName() {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();

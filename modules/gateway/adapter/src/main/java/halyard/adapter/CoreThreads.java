@@ -97,7 +97,9 @@ public final class CoreThreads {
         orderThreads.add(thread);
         placement.add(thread.loop, thread::answers);
         return nowNs -> {
-            thread.loop.spaceTurns(beatNs(thread.core.sessionCount()));
+            int sessions = thread.core.sessionCount();
+            thread.loop.spaceTurns(beatNs(sessions));
+            thread.loop.setMayStepAside(sessions == 0);
             return thread.work(nowNs);
         };
     }

@@ -69,6 +69,7 @@ public final class GatewayProcess {
             loop.secureWith(host.venue().securityOf(host.name()));
             loop.setBeat(isFeedNode ? FEED_NODE_BEAT_NS : tuning.beatNs(host.site()));
             loop.wakePromptly();
+            loop.setMayStepAside(true);
             loop.logLongTurns();
             loop.start(started -> serve(host, loop, address, server -> {
                 startOthers.run();

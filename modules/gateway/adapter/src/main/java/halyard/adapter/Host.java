@@ -163,6 +163,7 @@ public record Host(
     public NettyLoop newLoop(Service service) {
         var loop = new NettyLoop(name + "-" + service, 0, onFailure);
         loop.secureWith(venue.securityOf(name));
+        loop.setMayStepAside(true);
         return loop;
     }
 
