@@ -25,6 +25,7 @@
       <groupId>com.paritytrading.philadelphia</groupId>
       <artifactId>philadelphia-core</artifactId>
       <version>2.0.0</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>halyard</groupId>

@@ -1,6 +1,5 @@
 package halyard.orders;
 
-import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -50,10 +49,11 @@ public final class ClientId {
 
     /** Returns false, leaving the ID empty, if the text is no ID. */
     public boolean setText(String text) {
-        byte[] bytes = text.getBytes(StandardCharsets.US_ASCII);
-        // The encoder writes '?' for what it can't encode, which would make two texts one ID.
-        boolean exact = text.equals(new String(bytes, StandardCharsets.US_ASCII));
-        return setText(new UnsafeBuffer(bytes), 0, exact ? bytes.length : 0);
+        var bytes = new byte[text.length()];
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = (byte) Math.min(text.charAt(i), 0xFF); // What isn't ASCII stays unprintable.
+        }
+        return setText(new UnsafeBuffer(bytes), 0, bytes.length);
     }
 
     /** Returns false, leaving the ID empty, if the text is no ID. */

@@ -20,6 +20,11 @@ public final class TradedValue {
         return high != 0;
     }
 
+    /** Whether it is known, and is its {@link #lowWord}. */
+    public boolean fitsLong() {
+        return high == 1;
+    }
+
     public void setZero() {
         setWords(1, 0);
     }

@@ -4,8 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -34,9 +32,9 @@ final class FrameWriter {
     /** Netty has nothing to send. Asking it would cost a crowd's worker two cache misses for each frame. */
     private boolean wroteDirectly;
 
-    /** Call it if no handler would change the bytes. They then pass Netty's pipeline and queue only when the socket is full. */
+    /** Without TLS, the bytes then pass Netty's pipeline and queue only when the socket is full. */
     void allowDirectWrites(Channel channel) {
-        plainSocket = channel instanceof UnixChannel unix && unix.fd() instanceof Socket socket ? socket : null;
+        plainSocket = PlainSocket.of(channel);
     }
 
     /** Whether the operating system has taken all that was written. */
@@ -82,7 +80,8 @@ final class FrameWriter {
         wroteLittle = queuedBytes <= SMALL_BUFFER_SIZE / 2;
         claimedLength = NO_CLAIM;
         queuedBytes = 0;
-        wroteDirectly = buffers.size() == 1 && isDrained(channel) && sendsWhole(buffers.getFirst());
+        wroteDirectly =
+                buffers.size() == 1 && isDrained(channel) && PlainSocket.sendsWhole(plainSocket, buffers.getFirst());
         if (wroteDirectly) {
             buffers.remove().release();
             return;
@@ -111,18 +110,5 @@ final class FrameWriter {
         for (ByteBuf next = buffers.poll(); next != null; next = buffers.poll()) {
             next.release();
         }
-    }
-
-    private boolean sendsWhole(ByteBuf bytes) {
-        // A closed socket's number may be another's by now.
-        if (plainSocket == null || !plainSocket.isOpen()) {
-            return false;
-        }
-        try {
-            bytes.skipBytes(plainSocket.sendAddress(bytes.memoryAddress(), bytes.readerIndex(), bytes.writerIndex()));
-        } catch (IOException broken) {
-            return false; // Netty's own write then fails, and tells the pipeline.
-        }
-        return !bytes.isReadable();
     }
 }

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -222,9 +221,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
             return;
         }
         state = State.OPEN;
-        if (context.pipeline().get(SslHandler.class) == null) {
-            writer.allowDirectWrites(channel());
-        }
+        writer.allowDirectWrites(channel());
         loop.guard(() -> handler().onOpen(this));
     }
 

@@ -8,6 +8,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,40 @@ class StepTest {
     @ValueSource(strings = {"0", "0.00", "0.0000000000001", "1000000000000"})
     void aSizeIsAboveZeroAndHasAtMostTwelveDigits(String size) {
         assertThatIllegalArgumentException().isThrownBy(() -> Step.parse(size));
+    }
+
+    @Property(tries = 2000)
+    void countsAsBigDecimalDivides(
+            @ForAll @LongRange(min = 1, max = 999_999_999_999L) long digits,
+            @ForAll @IntRange(max = 12) int places,
+            @ForAll @LongRange long count,
+            @ForAll @IntRange(max = 3) int factor,
+            @ForAll @IntRange(max = 1) int excess,
+            @ForAll @IntRange(max = 14) int excessPlace) {
+        BigDecimal size = BigDecimal.valueOf(digits, places);
+        BigDecimal value = size.multiply(BigDecimal.valueOf(count).multiply(BigDecimal.valueOf(factor)))
+                .add(BigDecimal.valueOf(excess, excessPlace));
+        BigDecimal[] division = value.divideAndRemainder(size);
+
+        if (division[1].signum() == 0 && division[0].toBigInteger().bitLength() < Long.SIZE) {
+            assertThat(new Step(size).count(value.toPlainString())).isEqualTo(division[0].longValue());
+        } else {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> new Step(size).count(value.toPlainString()))
+                    .withMessageContaining(division[1].signum() == 0 ? "too large" : "not a multiple");
+        }
+    }
+
+    @Property(tries = 1000)
+    void writesWhatItPrints(
+            @ForAll @LongRange(min = 1, max = 999_999_999_999L) long digits,
+            @ForAll @IntRange(max = 12) int places,
+            @ForAll long count) {
+        var step = new Step(BigDecimal.valueOf(digits, places));
+        var text = new UnsafeBuffer(new byte[3 + Step.MAX_LENGTH]);
+
+        assertThat(text.getStringWithoutLengthAscii(3, step.write(count, text, 3)))
+                .isEqualTo(step.format(count));
     }
 
     @Property(tries = 300)

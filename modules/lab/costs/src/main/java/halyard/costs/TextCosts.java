@@ -45,7 +45,7 @@ public final class TextCosts {
                         port.getValue(), own.resolve("bytes"), THREADS::getCurrentThreadAllocatedBytes, rounds, seed);
                 for (Kind kind : Kind.values()) {
                     String name = port.getKey() + " " + kind.name().toLowerCase(Locale.ROOT);
-                    out.printf(ROW, name, median(times, kind), median(bytes, kind));
+                    out.printf(ROW, name, median(times, kind) / SHAPE.batch, median(bytes, kind) / SHAPE.batch);
                 }
             }
         } finally {
@@ -74,6 +74,6 @@ public final class TextCosts {
                 .mapToLong(round -> round.getOrDefault(kind, 0L))
                 .sorted()
                 .toArray();
-        return sorted[sorted.length / 2] / SHAPE.batch;
+        return sorted[sorted.length / 2];
     }
 }

@@ -1,9 +1,9 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Header;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import java.util.Arrays;
@@ -92,7 +92,7 @@ public final class AllowedTags {
 
     private AllowedTags() {}
 
-    public static void check(FIXMessage message, char type) {
+    public static void check(Message message, char type) {
         IntHashSet allowed = switch (type) {
             case MsgType.NEW_ORDER -> NEW_ORDER;
             case MsgType.REPLACE -> REPLACE;
@@ -107,7 +107,7 @@ public final class AllowedTags {
             case MsgType.RISK_REQUEST -> RISK_REQUEST;
             default -> TEST;
         };
-        for (int i = 0; i < message.getFieldCount(); i++) {
+        for (int i = 0; i < message.fieldCount(); i++) {
             int tag = message.tagAt(i);
             if (MsgType.isOfQuotes(type)
                     && (type == MsgType.MASS_QUOTE ? IN_QUOTE_SETS : IN_CANCELLED_QUOTES).contains(tag)) {
@@ -130,11 +130,11 @@ public final class AllowedTags {
         }
     }
 
-    private static void checkCount(FIXMessage message, int index) {
+    private static void checkCount(Message message, int index) {
         int tag = message.tagAt(index);
         Group group = GROUPS.get(tag);
         int entries = 0;
-        for (int i = index + 1; i < message.getFieldCount() && group.members.contains(message.tagAt(i)); i++) {
+        for (int i = index + 1; i < message.fieldCount() && group.members.contains(message.tagAt(i)); i++) {
             entries += message.tagAt(i) == group.first ? 1 : 0;
         }
         if (Fields.numberOrNegative(message.valueAt(index)) != entries) {

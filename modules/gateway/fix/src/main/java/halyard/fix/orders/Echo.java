@@ -1,7 +1,7 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 
@@ -13,7 +13,7 @@ import halyard.fix.wire.Tag;
  * @param sentAt to the second, when it was first sent
  */
 record Echo(char type, String clOrdId, String origClOrdId, String account, String symbol, String side, String sentAt) {
-    static Echo of(FIXMessage message) {
+    static Echo of(Message message) {
         char type = MsgType.of(message);
         return new Echo(
                 type,
@@ -29,13 +29,13 @@ record Echo(char type, String clOrdId, String origClOrdId, String account, Strin
         return type == MsgType.CANCEL || type == MsgType.REPLACE;
     }
 
-    private static String sentAt(FIXMessage message) {
+    private static String sentAt(Message message) {
         int tag = Fields.flag(message, Tag.POSS_DUP_FLAG) ? Tag.ORIG_SENDING_TIME : Tag.SENDING_TIME;
         String time = String.valueOf(message.valueOf(tag));
         return time.substring(0, Math.min(time.length(), "20270105-06:00:00".length()));
     }
 
-    private static String text(FIXMessage message, int tag) {
+    private static String text(Message message, int tag) {
         return Fields.required(message, tag).toString();
     }
 }

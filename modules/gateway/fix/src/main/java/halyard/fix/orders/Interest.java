@@ -1,7 +1,7 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.Tag;
 
 /** A SubscriptionRequestType. The constants are in the order of its values. */
@@ -10,7 +10,7 @@ enum Interest {
     CHANGES_TOO,
     NO_MORE;
 
-    static Interest of(FIXMessage message) {
+    static Interest of(Message message) {
         return Fields.has(message, Tag.SUBSCRIPTION_REQUEST_TYPE)
                 ? values()[Fields.oneOf(message, Tag.SUBSCRIPTION_REQUEST_TYPE, "012") - '0']
                 : ONCE;

@@ -1,12 +1,12 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.events.EventReader;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.gateway.directory.Permissions;
@@ -63,7 +63,7 @@ final class MassQuotes {
     }
 
     /** Throws {@link Malformed} or {@link Invalid}. */
-    void onRequest(FIXMessage message, Request request) {
+    void onRequest(Message message, Request request) {
         if (!Fields.readId(message, Tag.QUOTE_ID, request.action.clientId)) {
             throw new Invalid(Invalid.OTHER, "QuoteID" + RequestReader.ID_RULE);
         }

@@ -1,9 +1,9 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.reports.Order;
 import halyard.fix.reports.Orders;
 import halyard.fix.session.SessionContext;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.gateway.session.ChainRoots;
 import halyard.orders.Action;
@@ -37,7 +37,7 @@ final class Namings {
     }
 
     /** For a message that is not made a request. */
-    void noteUnread(FIXMessage message, long number) {
+    void noteUnread(Message message, long number) {
         char type = MsgType.of(message);
         if (!Echo.amends(type) && (type != MsgType.NEW_ORDER || chains.isEmpty())) {
             return;

@@ -1,6 +1,5 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fix.reports.HeldReports;
@@ -15,6 +14,7 @@ import halyard.fix.reports.SharedCaches;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
@@ -107,7 +107,7 @@ public final class OrderEntry extends QuietClient {
         quotes = new MassQuotes(risk, marks);
     }
 
-    public void onRequest(FIXMessage message, long number, Deadline deadline) {
+    public void onRequest(Message message, long number, Deadline deadline) {
         switch (MsgType.of(message)) {
             case MsgType.SECURITY_LIST_REQUEST -> lists.onRequest(message, number, deadline.answerByNs());
             case MsgType.SECURITY_STATUS_REQUEST -> statuses.onRequest(message, number, deadline.answerByNs());
@@ -115,7 +115,7 @@ public final class OrderEntry extends QuietClient {
         }
     }
 
-    private void onOrderRequest(FIXMessage message, long number, Deadline deadline) {
+    private void onOrderRequest(Message message, long number, Deadline deadline) {
         if (context.logon().dropCopy()) {
             refusals.unsupported(message, number, "a drop copy takes no requests about orders");
             return;
@@ -150,7 +150,7 @@ public final class OrderEntry extends QuietClient {
         }
     }
 
-    private void refuse(FIXMessage message, long number, Deadline deadline, Invalid problem) {
+    private void refuse(Message message, long number, Deadline deadline, Invalid problem) {
         Runnable denial = refusals.prepareInvalid(message, number, problem);
         if (problem.name == null) {
             denial.run();
@@ -174,7 +174,7 @@ public final class OrderEntry extends QuietClient {
     }
 
     /** For a message that is about to get a Reject in its turn. */
-    public void onMalformed(FIXMessage message, long number) {
+    public void onMalformed(Message message, long number) {
         if (!context.logon().dropCopy()) {
             namings.noteUnread(message, number);
         }
@@ -382,7 +382,7 @@ public final class OrderEntry extends QuietClient {
     }
 
     /** Cancels are served first, and what is marked as sent again is always looked up. */
-    private static boolean mayBeShed(FIXMessage message) {
+    private static boolean mayBeShed(Message message) {
         char type = MsgType.of(message);
         return (type == MsgType.NEW_ORDER || type == MsgType.REPLACE) && !RequestReader.isResubmission(message);
     }

@@ -1,8 +1,8 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.Tag;
 import halyard.fix.wire.Values;
 import halyard.orders.Action;
@@ -43,7 +43,7 @@ final class OrderFields {
 
     private OrderFields() {}
 
-    static void readOrder(FIXMessage message, Action action, Instrument instrument, long nowMicros) {
+    static void readOrder(Message message, Action action, Instrument instrument, long nowMicros) {
         Fields.oneOf(message, Tag.ORD_TYPE, ORD_TYPES_OF_FIX);
         char type = choice(message, Tag.ORD_TYPE, "1234", "OrdType must be 1 (market) or 2 (limit), or 3 or 4 (stop)");
         action.timeInForce = timeInForce(message);
@@ -55,7 +55,7 @@ final class OrderFields {
         }
     }
 
-    static Terms readReplace(FIXMessage message, Action action, Instrument instrument) {
+    static Terms readReplace(Message message, Action action, Instrument instrument) {
         action.kind = ActionKind.REPLACE;
         char type = choice(message, Tag.ORD_TYPE, "234", "a replace's OrdType must be 2 (limit), or 3 or 4 (stop)");
         TimeInForce asked = timeInForce(message);
@@ -74,10 +74,10 @@ final class OrderFields {
                 Fields.has(message, Tag.TIME_IN_FORCE),
                 Fields.has(message, Tag.SELF_TRADE_MODE),
                 stated,
-                Echo.of(message));
+                message.frame());
     }
 
-    private static OrderTerms readSizeAndTerms(FIXMessage message, char type, Action action, Instrument instrument) {
+    private static OrderTerms readSizeAndTerms(Message message, char type, Action action, Instrument instrument) {
         boolean market = type == Values.MARKET || type == Values.STOP;
         action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
         if (market && isAboveZero(message, Tag.PRICE)) {
@@ -106,7 +106,7 @@ final class OrderFields {
         return terms;
     }
 
-    private static long expiry(FIXMessage message, boolean isDue) {
+    private static long expiry(Message message, boolean isDue) {
         boolean hasTime = Fields.has(message, Tag.EXPIRE_TIME);
         boolean hasDate = Fields.has(message, Tag.EXPIRE_DATE);
         if (isDue ? hasTime == hasDate : hasTime || hasDate) {
@@ -127,12 +127,12 @@ final class OrderFields {
         }
     }
 
-    private static boolean isAboveZero(FIXMessage message, int tag) {
+    private static boolean isAboveZero(Message message, int tag) {
         return Fields.has(message, tag)
                 && !Fields.required(message, tag).toString().matches("0+(\\.0*)?");
     }
 
-    private static TimeInForce timeInForce(FIXMessage message) {
+    private static TimeInForce timeInForce(Message message) {
         char code = Fields.has(message, Tag.TIME_IN_FORCE)
                 ? choice(message, Tag.TIME_IN_FORCE, "0123467", "TimeInForce must be 0 (day), 1 (GTC), 2, 3, 4, 6 or 7")
                 : '1';
@@ -152,7 +152,7 @@ final class OrderFields {
         return asked.isForTheDay() ? TimeInForce.DAY_POST : TimeInForce.POST;
     }
 
-    private static char choice(FIXMessage message, int tag, String allowed, String rule) {
+    private static char choice(Message message, int tag, String allowed, String rule) {
         CharSequence value = Fields.required(message, tag);
         if (value.length() != 1 || allowed.indexOf(value.charAt(0)) < 0) {
             throw new Invalid(Invalid.UNSUPPORTED_TERMS, rule);
@@ -161,10 +161,10 @@ final class OrderFields {
     }
 
     /** Never 0, which as a price would mean a market order. */
-    static long steps(FIXMessage message, int tag, String name, Step step) {
+    static long steps(Message message, int tag, String name, Step step) {
         int reason = tag == Tag.PRICE || tag == Tag.STOP_PX ? Invalid.OTHER : Invalid.WRONG_QUANTITY;
         try {
-            long count = step.count(Fields.required(message, tag).toString());
+            long count = step.count(Fields.required(message, tag));
             if (count == 0) {
                 throw new Invalid(reason, name + " must be above 0");
             }

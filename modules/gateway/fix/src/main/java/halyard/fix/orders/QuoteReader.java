@@ -1,8 +1,8 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.Tag;
 import halyard.orders.Action;
 import halyard.venue.Instrument;
@@ -19,21 +19,21 @@ final class QuoteReader {
     /** The fields of one entry of a group, up to the one before {@code end}. */
     private record Span(int first, int end) {}
 
-    private final FIXMessage message;
+    private final Message message;
     private final RequestReader reader;
     /** It has the account and the ID. */
     private final Action whole;
 
     private final List<QuoteEntry> entries = new ArrayList<>();
 
-    QuoteReader(FIXMessage message, RequestReader reader, Action whole) {
+    QuoteReader(Message message, RequestReader reader, Action whole) {
         this.whole = whole;
         this.message = message;
         this.reader = reader;
     }
 
     List<QuoteEntry> readQuotes() {
-        for (Span set : split(new Span(0, message.getFieldCount()), Tag.NO_QUOTE_SETS, Tag.QUOTE_SET_ID)) {
+        for (Span set : split(new Span(0, message.fieldCount()), Tag.NO_QUOTE_SETS, Tag.QUOTE_SET_ID)) {
             String setId = name(set, Tag.QUOTE_SET_ID);
             for (Span entry : split(set, Tag.NO_QUOTE_ENTRIES, Tag.QUOTE_ENTRY_ID)) {
                 add(new QuoteEntry(setId, name(entry, Tag.QUOTE_ENTRY_ID), name(entry, Tag.SYMBOL)), entry);
@@ -44,7 +44,7 @@ final class QuoteReader {
 
     /** Each is a quote with no sides. They are numbered from 1, in one set. */
     List<QuoteEntry> readCancels() {
-        for (Span entry : split(new Span(0, message.getFieldCount()), Tag.NO_QUOTE_ENTRIES, Tag.SYMBOL)) {
+        for (Span entry : split(new Span(0, message.fieldCount()), Tag.NO_QUOTE_ENTRIES, Tag.SYMBOL)) {
             add(new QuoteEntry("1", Integer.toString(entries.size() + 1), name(entry, Tag.SYMBOL)), entry);
         }
         return entries;

@@ -1,6 +1,5 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.reports.Order;
 import halyard.fix.reports.ReportWriter;
 import halyard.fix.session.SessionContext;
@@ -8,6 +7,7 @@ import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Header;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
@@ -39,7 +39,7 @@ public final class Refusals {
         sender = context.sender();
     }
 
-    public void malformed(FIXMessage message, long number, Malformed problem) {
+    public void malformed(Message message, long number, Malformed problem) {
         Draft out = Header.routeBack(message, sender.begin(MsgType.REJECT)).put(Tag.REF_SEQ_NUM, number);
         if (problem.tag != Malformed.NO_TAG) {
             out.put(Tag.REF_TAG_ID, problem.tag);
@@ -51,7 +51,7 @@ public final class Refusals {
         sender.send();
     }
 
-    void unsupported(FIXMessage message, long number, String reason) {
+    void unsupported(Message message, long number, String reason) {
         CharSequence type = Fields.required(message, Tag.MSG_TYPE);
         if (!MsgType.isDefined(message)) {
             throw new Malformed(Tag.MSG_TYPE, Malformed.INVALID_TYPE, "is no MsgType of FIX 4.4");
@@ -65,7 +65,7 @@ public final class Refusals {
     }
 
     /** The message has the fields that its type requires. What sends the answer doesn't need it any more. */
-    Runnable prepareInvalid(FIXMessage message, long number, Invalid problem) {
+    Runnable prepareInvalid(Message message, long number, Invalid problem) {
         char type = MsgType.of(message);
         if (MsgType.isOfQuotes(type) || type == MsgType.RISK_CHANGE || type == MsgType.RISK_REQUEST) {
             String id = idOf(message);
@@ -108,7 +108,7 @@ public final class Refusals {
         sender.send();
     }
 
-    Consumer<RejectCause> prepareRetry(FIXMessage message, long number, String why) {
+    Consumer<RejectCause> prepareRetry(Message message, long number, String why) {
         char type = MsgType.of(message);
         String id = idOf(message);
         return cause -> {
@@ -156,7 +156,7 @@ public final class Refusals {
         sender.send();
     }
 
-    private static String idOf(FIXMessage message) {
+    private static String idOf(Message message) {
         return Fields.required(message, MsgType.isOfQuotes(MsgType.of(message)) ? Tag.QUOTE_ID : Tag.CL_ORD_ID)
                 .toString();
     }

@@ -1,6 +1,6 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.gateway.base.Deadline;
 import halyard.orders.Action;
@@ -87,7 +87,7 @@ final class Request {
     }
 
     /** Throws {@link Malformed} if the message has a tag that its type doesn't take. */
-    static Request of(FIXMessage message, long number, Deadline deadline) {
+    static Request of(Message message, long number, Deadline deadline) {
         AllowedTags.check(message, MsgType.of(message));
         return new Request(number, MsgType.of(message), deadline);
     }

@@ -1,9 +1,9 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.fix.wire.Values;
@@ -35,11 +35,11 @@ final class RequestReader {
         this.context = context;
     }
 
-    static boolean isResubmission(FIXMessage message) {
+    static boolean isResubmission(Message message) {
         return Fields.flag(message, Tag.POSS_DUP_FLAG) || Fields.flag(message, Tag.POSS_RESEND);
     }
 
-    Request read(FIXMessage message, long number, Deadline deadline) {
+    Request read(Message message, long number, Deadline deadline) {
         Request request = Request.of(message, number, deadline);
         if (request.type == MsgType.MASS_CANCEL) {
             request.massCancel = readMassCancel(message, request.action);
@@ -87,7 +87,7 @@ final class RequestReader {
     }
 
     /** Reads the IDs and their scope, whatever else is wrong. An ID that is bad is left empty. */
-    void readNames(FIXMessage message, Action action) {
+    void readNames(Message message, Action action) {
         readIdOrClear(message, Tag.CL_ORD_ID, action.clientId);
         if (action.hasRef()) {
             readIdOrClear(message, referenceTagOf(message), action.refId);
@@ -101,11 +101,11 @@ final class RequestReader {
         }
     }
 
-    private static int referenceTagOf(FIXMessage amendment) {
+    private static int referenceTagOf(Message amendment) {
         return Fields.has(amendment, Tag.FIRST_CL_ORD_ID) ? Tag.FIRST_CL_ORD_ID : Tag.ORIG_CL_ORD_ID;
     }
 
-    private static void readIdOrClear(FIXMessage message, int tag, ClientId id) {
+    private static void readIdOrClear(Message message, int tag, ClientId id) {
         try {
             if (!Fields.readId(message, tag, id)) {
                 id.clear();
@@ -115,7 +115,7 @@ final class RequestReader {
         }
     }
 
-    private MassCancel readMassCancel(FIXMessage message, Action action) {
+    private MassCancel readMassCancel(Message message, Action action) {
         boolean one = Fields.oneOf(message, Tag.MASS_CANCEL_REQUEST_TYPE, "17") == Values.ONE_INSTRUMENT;
         readClOrdId(message, action.clientId);
         if (!one
@@ -142,7 +142,7 @@ final class RequestReader {
                 : MassCancel.ofSession((int) session, action.instrument, action.clientId);
     }
 
-    int readAccount(FIXMessage message) {
+    int readAccount(Message message) {
         long account = Fields.numberOrNegative(Fields.required(message, Tag.ACCOUNT));
         Firm firm = context.login().firm();
         if (account > Integer.MAX_VALUE || !firm.owns((int) account)) {
@@ -154,7 +154,7 @@ final class RequestReader {
         return (int) account;
     }
 
-    Instrument readInstrument(FIXMessage message) {
+    Instrument readInstrument(Message message) {
         return instrumentOf(Fields.required(message, Tag.SYMBOL).toString());
     }
 
@@ -169,13 +169,13 @@ final class RequestReader {
         return instrument;
     }
 
-    static void readClOrdId(FIXMessage message, ClientId id) {
+    static void readClOrdId(Message message, ClientId id) {
         if (!Fields.readId(message, Tag.CL_ORD_ID, id)) {
             throw new Invalid(Invalid.OTHER, "ClOrdID" + ID_RULE);
         }
     }
 
-    private void readAmendment(FIXMessage message, Request request, Instrument instrument) {
+    private void readAmendment(Message message, Request request, Instrument instrument) {
         Action action = request.action;
         var namedId = new ClientId();
         request.namedId = namedId;

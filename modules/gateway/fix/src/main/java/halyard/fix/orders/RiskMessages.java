@@ -1,10 +1,10 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.gateway.session.Session;
@@ -18,7 +18,7 @@ import halyard.venue.Step;
 /** The venue's own messages for a firm's risk controls. Reading one throws {@link Malformed} or {@link Invalid}. */
 record RiskMessages(
         SessionContext context, Session session, Requests requests, RequestReader reader, Refusals refusals) {
-    void onChange(FIXMessage message, Request request) {
+    void onChange(Message message, Request request) {
         RequestReader.readClOrdId(message, request.action.clientId);
         RiskChange change = readChange(message);
         request.action.instrument = change.instrument();
@@ -26,7 +26,7 @@ record RiskMessages(
         requests.add(request, context.core().awakeNs());
     }
 
-    void onQuestion(FIXMessage message, Request request) {
+    void onQuestion(Message message, Request request) {
         RequestReader.readClOrdId(message, request.action.clientId);
         int account = reader.readAccount(message);
         Instrument instrument = reader.readInstrument(message);
@@ -61,7 +61,7 @@ record RiskMessages(
                 });
     }
 
-    private RiskChange readChange(FIXMessage message) {
+    private RiskChange readChange(Message message) {
         RiskChange.Kind kind = RiskChange.Kind.values()[Fields.oneOf(message, Tag.RISK_ACTION, "123456") - '1'];
         int account = Fields.has(message, Tag.ACCOUNT) ? reader.readAccount(message) : RiskChange.EVERY;
         Instrument named = Fields.has(message, Tag.SYMBOL) ? reader.readInstrument(message) : null;
@@ -92,7 +92,7 @@ record RiskMessages(
         };
     }
 
-    private static long limit(FIXMessage message, int tag, Step lot) {
+    private static long limit(Message message, int tag, Step lot) {
         try {
             return Fields.has(message, tag)
                     ? lot.count(Fields.required(message, tag).toString())
@@ -102,7 +102,7 @@ record RiskMessages(
         }
     }
 
-    private static int millis(FIXMessage message, int tag) {
+    private static int millis(Message message, int tag) {
         return (int) Math.min(Integer.MAX_VALUE, Fields.number(message, tag));
     }
 

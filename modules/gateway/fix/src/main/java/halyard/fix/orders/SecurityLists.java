@@ -1,9 +1,9 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.gateway.directory.Instruments;
@@ -61,7 +61,7 @@ public final class SecurityLists {
         listed = context.core().instruments();
     }
 
-    void onRequest(FIXMessage message, long number, long answerByNs) {
+    void onRequest(Message message, long number, long answerByNs) {
         AllowedTags.check(message, MsgType.SECURITY_LIST_REQUEST);
         String id = Fields.required(message, Tag.SECURITY_REQ_ID).toString();
         char scope = Fields.oneOf(message, Tag.SECURITY_LIST_REQUEST_TYPE, "01234");

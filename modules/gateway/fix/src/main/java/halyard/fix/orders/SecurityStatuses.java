@@ -1,9 +1,9 @@
 package halyard.fix.orders;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.gateway.directory.Permissions;
@@ -42,7 +42,7 @@ final class SecurityStatuses {
         this.refusals = refusals;
     }
 
-    void onRequest(FIXMessage message, long number, long answerByNs) {
+    void onRequest(Message message, long number, long answerByNs) {
         AllowedTags.check(message, MsgType.SECURITY_STATUS_REQUEST);
         String id = Fields.required(message, Tag.SECURITY_STATUS_REQ_ID).toString();
         String symbol = Fields.required(message, Tag.SYMBOL).toString();

@@ -6,13 +6,14 @@ import halyard.orders.TimeInForce;
 import org.jspecify.annotations.Nullable;
 
 /** What a replace says of its order besides the prices and the quantity. It may leave these out, but can't change them. */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record Terms(
         @Nullable Side side,
         TimeInForce timeInForce,
         boolean statesLife,
         boolean statesSelfTrade,
         OrderTerms stated,
-        Echo echo) {
+        byte[] frame) {
     static Invalid problem() {
         return new Invalid(Invalid.UNSUPPORTED_TERMS, "a replace can change only Price and OrderQty, and StopPx");
     }

@@ -85,8 +85,11 @@ final class TermsCheck {
         }));
     }
 
-    private static void end(Request replace, Terms terms, boolean fit) {
+    private void end(Request replace, Terms terms, boolean fit) {
         replace.terms = null;
-        replace.misfit = fit ? null : new Request.Flaw(Terms.problem(), terms.echo());
+        replace.misfit = fit
+                ? null
+                : new Request.Flaw(
+                        Terms.problem(), Echo.of(context.thread().spareReader.readAgain(terms.frame())));
     }
 }

@@ -1,5 +1,7 @@
 package halyard.fix.reports;
 
+import halyard.fix.wire.Draft;
+import halyard.fix.wire.Tag;
 import halyard.gateway.orders.Name;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
@@ -119,15 +121,19 @@ public final class Order {
     }
 
     /** 0 if it has none. */
-    String averagePrice(Step tick) {
+    Draft putAveragePrice(Draft out, Step tick) {
         if (filled == 0 || !value.isKnown()) {
-            return "0";
+            return out.put(Tag.AVG_PX, 0);
+        }
+        if (value.fitsLong() && value.lowWord() % filled == 0) {
+            return out.put(Tag.AVG_PX, tick, value.lowWord() / filled);
         }
         int places = tick.size().scale();
         BigDecimal average = new BigDecimal(value.toBigInteger())
                 .multiply(tick.size())
                 .divide(BigDecimal.valueOf(filled), places + EXTRA_PLACES, RoundingMode.HALF_EVEN)
                 .stripTrailingZeros();
-        return average.setScale(Math.max(places, average.scale())).toPlainString();
+        return out.put(
+                Tag.AVG_PX, average.setScale(Math.max(places, average.scale())).toPlainString());
     }
 }

@@ -1,5 +1,7 @@
 package halyard.fix.reports;
 
+import static halyard.fix.reports.SharedCaches.ORDERS_A_PLACE;
+
 import halyard.fix.session.SessionContext;
 import halyard.gateway.orders.Name;
 import java.util.LinkedHashMap;
@@ -18,6 +20,9 @@ public final class Orders {
 
     /** By their first IDs, oldest first. Another session may have ended some. */
     private final Map<Name, Order> open = new LinkedHashMap<>();
+
+    /** The first is for one order, which any session may have. */
+    private int places;
 
     public Orders(SessionContext context, SharedCaches sharedCaches) {
         this.context = context;
@@ -43,12 +48,15 @@ public final class Orders {
         if (context.logon().dropCopy()) {
             return;
         }
-        if (!sharedCaches.openOrders.hasRoomFor(firm) && !open.isEmpty()) {
-            forget(open.keySet().iterator().next());
+        if (open.size() > (places - 1) * ORDERS_A_PLACE) {
+            if (open.isEmpty() || sharedCaches.openOrders.hasRoomFor(firm)) {
+                sharedCaches.openOrders.take(firm);
+                places++;
+            } else {
+                open.remove(open.keySet().iterator().next());
+            }
         }
-        if (open.put(order.name, order) == null) {
-            sharedCaches.openOrders.take(firm);
-        }
+        open.put(order.name, order);
     }
 
     void onAmended(Order order) {
@@ -70,16 +78,20 @@ public final class Orders {
     }
 
     public void clear() {
-        open.forEach((name, order) -> sharedCaches.openOrders.release(firm));
         open.clear();
+        keepPlaces(0);
     }
 
     private @Nullable Order forget(Name name) {
         Order order = open.remove(name);
-        if (order != null) {
+        keepPlaces(open.size() / ORDERS_A_PLACE + 2);
+        return order;
+    }
+
+    private void keepPlaces(int most) {
+        for (; places > most; places--) {
             sharedCaches.openOrders.release(firm);
         }
-        return order;
     }
 
     private int eraOf(Name name) {

@@ -66,12 +66,12 @@ public final class ReportWriter {
 
     private final SessionContext context;
     private final Sender sender;
-    private final StringBuilder execIdText = new StringBuilder();
-    private final StringBuilder orderIdText = new StringBuilder();
+    private final StringBuilder idText;
 
     public ReportWriter(SessionContext context) {
         this.context = context;
         sender = context.sender();
+        idText = context.thread().idText;
     }
 
     static char sideCode(Side side) {
@@ -282,10 +282,8 @@ public final class ReportWriter {
         } else if (!text.isEmpty()) {
             out.put(Tag.TEXT, text);
         }
-        return out.put(Tag.LEAVES_QTY, instrument.lot(), order.open)
-                .put(Tag.CUM_QTY, instrument.lot(), order.filled)
-                .put(Tag.AVG_PX, order.averagePrice(instrument.tick()))
-                .put(Tag.FIRST_CL_ORD_ID, order.name.id);
+        out.put(Tag.LEAVES_QTY, instrument.lot(), order.open).put(Tag.CUM_QTY, instrument.lot(), order.filled);
+        return order.putAveragePrice(out, instrument.tick()).put(Tag.FIRST_CL_ORD_ID, order.name.id);
     }
 
     private static void putTerms(Draft out, Order order, Instrument instrument) {
@@ -336,18 +334,13 @@ public final class ReportWriter {
     }
 
     private StringBuilder execId(int instrument, int epoch, long sequence) {
-        execIdText.setLength(0);
-        return execIdText
-                .append(instrument)
-                .append('-')
-                .append(epoch)
-                .append('-')
-                .append(sequence);
+        idText.setLength(0);
+        return idText.append(instrument).append('-').append(epoch).append('-').append(sequence);
     }
 
     private CharSequence orderId(int instrument, long id) {
-        orderIdText.setLength(0);
-        return orderId(orderIdText, instrument, id);
+        idText.setLength(0);
+        return orderId(idText, instrument, id);
     }
 
     public static CharSequence orderId(StringBuilder text, int instrument, long id) {

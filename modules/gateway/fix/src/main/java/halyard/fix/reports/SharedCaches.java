@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds what all of a gateway's FIX sessions remember of orders, and keeps the names that were used lately. */
 public final class SharedCaches {
+    /** Of {@link #openOrders}, whose lock all cores share. */
+    static final int ORDERS_A_PLACE = 8;
+
     // An order takes about 500 bytes, so the two hold a sixth of the heap at most.
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
-    private static final int PLACES_FOR_ANY_FIRM = (int) (MAX_OPEN_ORDERS * 4 / 5);
+    private static final int PLACES_FOR_ANY_FIRM = (int) (MAX_OPEN_ORDERS * 4 / 5 / ORDERS_A_PLACE);
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
 
     /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */

@@ -8,6 +8,7 @@ import halyard.gateway.session.Shard;
 import halyard.orders.Generation;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,18 +101,18 @@ public final class Marks {
     }
 
     public boolean hasWork() {
-        return shards.stream().anyMatch(ShardCursor::hasWork);
+        return any(ShardCursor::hasWork);
     }
 
     /** Whether every shard's last mark is known or, when it is late, any one's.  */
     public boolean areFound(boolean late) {
         return shards.stream().allMatch(shard -> shard.atLogon() != null)
-                || (late && shards.stream().anyMatch(shard -> shard.atLogon() != null));
+                || (late && any(shard -> shard.atLogon() != null));
     }
 
     /** See {@link MarkStore#awaitsNotes}. */
     public boolean awaitNotes() {
-        return shards.stream().anyMatch(ShardCursor::awaitsNotes);
+        return any(ShardCursor::awaitsNotes);
     }
 
     /** Only a rank tells a shard that is away whether it has missed this ReplayAll. */
@@ -120,12 +121,12 @@ public final class Marks {
     }
 
     public boolean haveMetFullDisk() {
-        return shards.stream().anyMatch(ShardCursor::hasMetFullDisk);
+        return any(ShardCursor::hasMetFullDisk);
     }
 
     /** Whether some shard's reports have started past a ReplayAll that it was away for. */
     public boolean haveMissedAReplay() {
-        return shards.stream().anyMatch(ShardCursor::knowsOfMissedReplay);
+        return any(ShardCursor::knowsOfMissedReplay);
     }
 
     /** The position that a shard's reports go on from, if a resume may have lost some, and otherwise {@link ShardCursor#UNCHANGED}. */
@@ -138,7 +139,7 @@ public final class Marks {
     }
 
     public boolean areSettled() {
-        return !awaitsReceipt && shards.stream().allMatch(ShardCursor::isSettled);
+        return !awaitsReceipt && !any(shard -> !shard.isSettled());
     }
 
     /** The first of the client's messages whose answer an earlier connection may have lost. */
@@ -153,7 +154,7 @@ public final class Marks {
 
     /** Whether a later connection has the session. */
     public boolean areTakenOver() {
-        return shards.stream().anyMatch(ShardCursor::isReplaced);
+        return any(ShardCursor::isReplaced);
     }
 
     /** Call it as the Logon is answered. */
@@ -183,7 +184,9 @@ public final class Marks {
         if (ceiling - next < headroom / 2) {
             ceiling = next + headroom;
         }
-        shards.forEach(shard -> shard.raiseCeiling(ceiling));
+        for (int i = 0; i < shards.size(); i++) {
+            shards.get(i).raiseCeiling(ceiling);
+        }
     }
 
     /** Asks if there is anything to confirm, and no more than once a second unless it is {@code urgent}. */
@@ -266,7 +269,7 @@ public final class Marks {
 
     /** Whether the journal may still have a mark from a receipt that has turned out false. */
     public boolean owesWithdrawal() {
-        return shards.stream().anyMatch(ShardCursor::owesWithdrawal);
+        return any(ShardCursor::owesWithdrawal);
     }
 
     /** For a connection that has ended. It goes on by itself until the journal has every withdrawal. */
@@ -284,12 +287,22 @@ public final class Marks {
         shards.forEach(ShardCursor::withdrawReceipts);
     }
 
+    /** Every tick asks, so it makes no stream. */
+    private boolean any(Predicate<ShardCursor> test) {
+        for (int i = 0; i < shards.size(); i++) {
+            if (test.test(shards.get(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private Origin origin() {
         return Objects.requireNonNull(origin);
     }
 
     private boolean isSearchOver() {
-        if (searchEndsNs == NEVER && shards.stream().anyMatch(ShardCursor::isSearched)) {
+        if (searchEndsNs == NEVER && any(ShardCursor::isSearched)) {
             searchEndsNs = context.core().awakeNs() + SEARCH_LIMIT_NS;
         }
         return (areAllSearched() && rank() != 0) || context.core().awakeNs() > searchEndsNs;

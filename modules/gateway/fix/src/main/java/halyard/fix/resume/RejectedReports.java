@@ -55,7 +55,8 @@ public record RejectedReports(List<Span> spans) {
 
     /** The first of them from a position on. */
     long firstFrom(long position) {
-        for (Span span : spans) {
+        for (int i = 0; i < spans.size(); i++) {
+            Span span = spans.get(i);
             if (span.last >= position) {
                 return Math.max(span.first, position);
             }

@@ -1,11 +1,11 @@
 package halyard.fix.server;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.resume.NameClaim;
 import halyard.fix.session.Arrivals;
 import halyard.fix.session.FixThread;
 import halyard.fix.session.Logon;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Outbox;
 import halyard.fix.wire.Sender;
@@ -99,7 +99,7 @@ public final class Connection extends ByteToMessageDecoder implements FixSession
     }
 
     @Override
-    public void startAgain(FIXMessage message, Logon logon) {
+    public void startAgain(Message message, Logon logon) {
         Objects.requireNonNull(session).onClosed();
         session = null;
         Objects.requireNonNull(sender).retire();
@@ -192,7 +192,7 @@ public final class Connection extends ByteToMessageDecoder implements FixSession
     private boolean readMessage(ByteBuf input) {
         int skipped = Math.min(excessBytes, input.readableBytes());
         excessBytes -= skipped;
-        FIXMessage message = thread.reader.next(input.skipBytes(skipped));
+        Message message = thread.reader.next(input.skipBytes(skipped));
         excessBytes += message == null ? 0 : thread.reader.excessBytes();
         garbledBytes += thread.reader.garbledBytes();
         if (message != null) {
@@ -212,7 +212,7 @@ public final class Connection extends ByteToMessageDecoder implements FixSession
         return message != null;
     }
 
-    private void onFirstMessage(FIXMessage message) {
+    private void onFirstMessage(Message message) {
         sender = Logon.senderTo(message, thread, outbox);
         try {
             Malformed flaw = thread.reader.flaw();
@@ -220,7 +220,7 @@ public final class Connection extends ByteToMessageDecoder implements FixSession
                 throw flaw;
             }
             Logon logon = Logon.read(message, null);
-            byte[] frame = thread.reader.frame();
+            byte[] frame = message.frame();
             server.awaitStart(logon.graceMs() != 0, () -> place(logon, frame));
         } catch (Malformed e) {
             logOut(e.text);

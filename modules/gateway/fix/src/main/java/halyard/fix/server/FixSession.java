@@ -1,7 +1,5 @@
 package halyard.fix.server;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import halyard.fix.orders.AllowedTags;
 import halyard.fix.orders.OrderEntry;
 import halyard.fix.orders.Refusals;
@@ -16,9 +14,11 @@ import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Header;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
+import halyard.fix.wire.Value;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.Login;
 import halyard.gateway.session.FormerNotes;
@@ -27,7 +27,6 @@ import halyard.gateway.session.Presence;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.SocketQueue;
 import halyard.orders.Generation;
-import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +42,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
         void readOn();
 
         /** A reset of the numbers is a new logon, since unanswered requests and marks go by the old ones. */
-        void startAgain(FIXMessage message, Logon logon);
+        void startAgain(Message message, Logon logon);
     }
 
     /** A shard that is slower than this doesn't hold up the others. */
@@ -130,12 +129,12 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
         session.timer.wake();
     }
 
-    void onMessage(FIXMessage message) {
+    void onMessage(Message message) {
         wake();
         heardNs = core.awakeNs();
         onInput();
         testing = false;
-        FIXValue numberText = message.valueOf(Tag.MSG_SEQ_NUM);
+        Value numberText = message.valueOf(Tag.MSG_SEQ_NUM);
         long number = numberText == null ? -1 : Fields.numberOrNegative(numberText);
         if (number < (MsgType.of(message) == MsgType.SEQUENCE_RESET ? 0 : 1)) {
             connection.logOut("tag 34 (MsgSeqNum) must be a number from 1 up");
@@ -207,7 +206,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
     }
 
     /** Requests wait for the replay's start, so any message will do, unless that has cost this session a logon before. */
-    private boolean endsWaitForResendRequest(FIXMessage message) {
+    private boolean endsWaitForResendRequest(Message message) {
         char type = MsgType.of(message);
         return !lateAskers.contains(sessionId)
                 || type == MsgType.RESEND_REQUEST
@@ -272,8 +271,8 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
     }
 
     /** Out of turn, since a gap must not keep a clock that was set back from being noticed. */
-    private void checkSendersClock(FIXMessage message) {
-        FIXValue answered = MsgType.of(message) == MsgType.HEARTBEAT ? message.valueOf(Tag.TEST_REQ_ID) : null;
+    private void checkSendersClock(Message message) {
+        Value answered = MsgType.of(message) == MsgType.HEARTBEAT ? message.valueOf(Tag.TEST_REQ_ID) : null;
         if (answered != null) {
             arrivals.senderClock.onTestAnswered(answered);
         }
@@ -290,7 +289,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
             if (held == null) {
                 return;
             }
-            FIXMessage message = Objects.requireNonNull(thread.reader.next(Unpooled.wrappedBuffer(held.frame())));
+            Message message = thread.reader.readAgain(held.frame());
             try {
                 if (sequencing.admitsHeld(message)) {
                     dispatch(message, held.number(), held.deadline());
@@ -301,7 +300,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
         }
     }
 
-    private void dispatch(FIXMessage message, long number, Deadline deadline) {
+    private void dispatch(Message message, long number, Deadline deadline) {
         try {
             serve(message, number, deadline);
         } catch (Malformed e) {
@@ -310,7 +309,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
         }
     }
 
-    private void serve(FIXMessage message, long number, Deadline deadline) {
+    private void serve(Message message, long number, Deadline deadline) {
         Malformed flaw = thread.reader.flaw();
         if (flaw != null) {
             throw flaw;
@@ -328,7 +327,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
             }
             case MsgType.TEST_REQUEST -> {
                 AllowedTags.check(message, type);
-                FIXValue id = Fields.required(message, Tag.TEST_REQ_ID);
+                Value id = Fields.required(message, Tag.TEST_REQ_ID);
                 sender.begin(MsgType.HEARTBEAT).put(Tag.TEST_REQ_ID, id);
                 sender.send();
             }
@@ -353,16 +352,16 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
     }
 
     /** False for a message from before the Logon that an earlier connection is known to have dealt with. */
-    private boolean isNews(FIXMessage message, long number) {
+    private boolean isNews(Message message, long number) {
         return number > logon.number()
                 || !orderEntry.marks.isAnswered(number, Header.millisOf(message, Tag.ORIG_SENDING_TIME));
     }
 
     /** It gets no answer, even if it is malformed, since that could loop. */
-    private void onReject(FIXMessage reject, boolean isFromBeforeLogon) {
-        FIXValue type = reject.valueOf(Tag.REF_MSG_TYPE);
-        FIXValue number = reject.valueOf(Tag.REF_SEQ_NUM);
-        FIXValue reason = reject.valueOf(Tag.BUSINESS_REJECT_REASON);
+    private void onReject(Message reject, boolean isFromBeforeLogon) {
+        Value type = reject.valueOf(Tag.REF_MSG_TYPE);
+        Value number = reject.valueOf(Tag.REF_SEQ_NUM);
+        Value reason = reject.valueOf(Tag.BUSINESS_REJECT_REASON);
         // An application that has no use for refusals would reject each again, for ever. They change no order.
         boolean isUnsupported = reason != null && Fields.numberOrNegative(reason) == Refusals.UNSUPPORTED_TYPE;
         if (type == null
@@ -510,8 +509,8 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
     }
 
     /** One that is missing or empty gets a Reject in its turn, and the session goes on. */
-    private static void requireCompId(FIXMessage message, int tag, String expected) {
-        FIXValue value = message.valueOf(tag);
+    private static void requireCompId(Message message, int tag, String expected) {
+        Value value = message.valueOf(tag);
         if (value != null && value.length() > 0 && !value.contentEquals(expected)) {
             throw new Malformed(tag, Malformed.WRONG_COMP_ID, "must be " + expected + ", as in the Logon");
         }

@@ -1,6 +1,6 @@
 package halyard.fix.session;
 
-import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.wire.Message;
 import halyard.gateway.base.Deadline;
 import halyard.gateway.session.SocketQueue;
 import halyard.runtime.ChannelLoop;
@@ -32,7 +32,7 @@ public final class Arrivals {
     }
 
     /** For the message that is being read now. */
-    public Deadline newDeadline(FIXMessage message) {
+    public Deadline newDeadline(Message message) {
         boolean isShed = queue.sheds(inputClock.sinceNs(), loop.awakeNs());
         var deadline = new Deadline().stamp(inputSinceNs(), loop.recentNanoTime(), isShed);
         return deadline.expireAt(Math.min(deadline.expiresNs(), senderClock.expiryNs(message)));
@@ -44,7 +44,7 @@ public final class Arrivals {
     }
 
     /** For an order that has just been shed. One that was sent a moment ago shows that the queue is short. */
-    public boolean isOverrun(FIXMessage order) {
+    public boolean isOverrun(Message order) {
         long expiryNs = senderClock.expiryNs(order);
         boolean isFresh = expiryNs != Long.MAX_VALUE && expiryNs > loop.nanoTime();
         return !isFresh && queue.isOverrun(loop.awakeNs());

@@ -15,7 +15,12 @@ public final class FixThread {
     public final Meters meters;
     public final MessageReader reader = new MessageReader();
 
-    final MessageReader sentReader = new MessageReader();
+    /** For an ID that is about to be put in a report. */
+    public final StringBuilder idText = new StringBuilder();
+
+    /** For messages that were kept, which may be wanted while another is being served. */
+    public final MessageReader spareReader = new MessageReader();
+
     final Draft draft = new Draft();
 
     private final ArrayDeque<Runnable> stirred = new ArrayDeque<>();

@@ -1,13 +1,13 @@
 package halyard.fix.session;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Outbox;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
+import halyard.fix.wire.Value;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import java.util.regex.Pattern;
@@ -43,14 +43,14 @@ public record Logon(
     private static final Pattern NAME = Pattern.compile("[ -~]{1,32}");
 
     /** {@code knownKey} is that of the session which this Logon resets, if any. */
-    public static Logon read(FIXMessage message, @Nullable String knownKey) {
+    public static Logon read(Message message, @Nullable String knownKey) {
         require(MsgType.of(message) == MsgType.LOGON, Tag.MSG_TYPE, "must be A (Logon) in the first message");
-        FIXValue target = Fields.required(message, Tag.TARGET_COMP_ID);
+        Value target = Fields.required(message, Tag.TARGET_COMP_ID);
         require(
                 target.contentEquals(ORDERS) || target.contentEquals(DROP_COPY),
                 Tag.TARGET_COMP_ID,
                 "(TargetCompID) must be " + ORDERS + " or " + DROP_COPY);
-        FIXValue sender = Fields.required(message, Tag.SENDER_COMP_ID);
+        Value sender = Fields.required(message, Tag.SENDER_COMP_ID);
         long session = Fields.numberOrNegative(sender);
         boolean numbered = session >= 1 && session <= SessionKey.MAX_NUMBER;
         require(
@@ -95,8 +95,8 @@ public record Logon(
     }
 
     /** Uses the names and the number that the client expects, as far as they can be told, so that it reads a refusal. */
-    public static Sender senderTo(@Nullable FIXMessage message, FixThread thread, Outbox outbox) {
-        FIXValue expected = message == null ? null : message.valueOf(Tag.NEXT_EXPECTED_MSG_SEQ_NUM);
+    public static Sender senderTo(@Nullable Message message, FixThread thread, Outbox outbox) {
+        Value expected = message == null ? null : message.valueOf(Tag.NEXT_EXPECTED_MSG_SEQ_NUM);
         return new Sender(
                 thread.loop,
                 thread.draft,
@@ -151,7 +151,7 @@ public record Logon(
         return requestNumber < number && type != MsgType.STATUS_REQUEST;
     }
 
-    private static long graceMs(FIXMessage message, boolean dropCopy) {
+    private static long graceMs(Message message, boolean dropCopy) {
         if (!Fields.has(message, Tag.CANCEL_ON_DISCONNECT_MS)) {
             return 0;
         }
@@ -161,8 +161,8 @@ public record Logon(
         return graceMs;
     }
 
-    private static String compId(@Nullable FIXMessage message, int tag, String otherwise) {
-        FIXValue value = message == null ? null : message.valueOf(tag);
+    private static String compId(@Nullable Message message, int tag, String otherwise) {
+        Value value = message == null ? null : message.valueOf(tag);
         return value == null || value.length() == 0 || value.length() > MAX_COMP_ID_LENGTH
                 ? otherwise
                 : value.toString();

@@ -1,9 +1,9 @@
 package halyard.fix.session;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import halyard.fix.wire.Header;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.Tag;
+import halyard.fix.wire.Value;
 import halyard.gateway.base.Deadline;
 import halyard.runtime.Loop;
 import java.time.Duration;
@@ -34,9 +34,15 @@ public final class SenderClock {
     private static final int MILLIS_END = SECOND_END + 4;
 
     private final Loop loop;
-    private String text = "";
+
+    /** The last SendingTime. It has room for any that can be read. */
+    private final byte[] text = new byte[40];
+
+    private int textLength;
     private @Nullable Instant first;
-    private @Nullable Instant last;
+
+    /** The start of that one's minute, counted from {@link #first}. */
+    private long minuteNs = NEVER;
     /** What the message being read says, counted from {@link #first}. */
     private long sentNs = NEVER;
 
@@ -59,14 +65,15 @@ public final class SenderClock {
     }
 
     /** Call it for each message, from the Logon on. */
-    public void onMessage(FIXMessage message) {
-        FIXValue value = message.valueOf(Tag.SENDING_TIME);
+    public void onMessage(Message message) {
+        Value value = message.valueOf(Tag.SENDING_TIME);
         if (useless || value == null) {
             sentNs = NEVER;
             return;
         }
-        if (sentNs == NEVER || !value.contentEquals(text)) {
-            read(value.toString());
+        int same = sameAsLast(value);
+        if (sentNs == NEVER || same != value.length() || same != textLength) {
+            read(value, same);
         }
         if (sentNs != NEVER) {
             long nowNs = loop.nanoTime();
@@ -76,9 +83,9 @@ public final class SenderClock {
     }
 
     /** Until when an order in that message may be sequenced. A duplicate is as old as its first sending. */
-    long expiryNs(FIXMessage message) {
-        FIXValue isDuplicate = message.valueOf(Tag.POSS_DUP_FLAG);
-        FIXValue original =
+    long expiryNs(Message message) {
+        Value isDuplicate = message.valueOf(Tag.POSS_DUP_FLAG);
+        Value original =
                 isDuplicate != null && isDuplicate.contentEquals("Y") ? message.valueOf(Tag.ORIG_SENDING_TIME) : null;
         Instant firstSent = original == null || !isTelling() ? null : Header.instantOf(original);
         return !isTelling() ? NEVER : expiryOf(firstSent == null ? sentNs : Math.min(sentNs, sinceFirst(firstSent)));
@@ -115,45 +122,71 @@ public final class SenderClock {
         return offsetNs + (nowNs - offsetAtNs) / DRIFT_PARTS;
     }
 
-    /** Parsing a whole timestamp took a twentieth of a worker's time, and most are in the same minute as the one before. */
-    private @Nullable Instant instantOf(String time) {
-        boolean isOfLastMinute = time.length() == MILLIS_END
-                && time.regionMatches(0, text, 0, MINUTE_END)
-                && time.charAt(SECOND_END) == '.';
-        int seconds = isOfLastMinute ? digits(time, MINUTE_END, SECOND_END) : -1;
-        int millis = isOfLastMinute ? digits(time, SECOND_END + 1, MILLIS_END) : -1;
-        if (last == null || seconds < 0 || seconds > 59 || millis < 0) {
-            return Header.instantOf(time);
+    private void read(Value time, int same) {
+        int millis = same >= MINUTE_END ? millisInMinute(time) : -1;
+        for (int at = same; at < Math.min(time.length(), text.length); at++) {
+            text[at] = (byte) time.charAt(at);
         }
-        return last.truncatedTo(ChronoUnit.MINUTES).plusMillis(1000L * seconds + millis);
+        textLength = time.length();
+        textSinceNs = loop.nanoTime();
+        if (minuteNs != NEVER && millis >= 0) {
+            take(minuteNs + TimeUnit.MILLISECONDS.toNanos(millis), millis % 1000 == 0);
+        } else {
+            parse(time);
+        }
+    }
+
+    /** It took a twentieth of a worker's time, so it is left to the first timestamp of each minute. */
+    private void parse(Value time) {
+        Instant instant = Header.instantOf(time);
+        useless = instant == null;
+        minuteNs = NEVER;
+        if (instant != null) {
+            if (first == null) {
+                Instant now = Instant.ofEpochMilli(TimeUnit.MICROSECONDS.toMillis(loop.wallMicros()));
+                ticks = Duration.between(instant, now).abs().compareTo(PLAUSIBLE) < 0;
+                first = instant;
+            }
+            minuteNs = sinceFirst(instant.truncatedTo(ChronoUnit.MINUTES));
+            take(sinceFirst(instant), instant.get(ChronoField.NANO_OF_SECOND) == 0);
+        }
+    }
+
+    private void take(long sinceFirstNs, boolean isWholeSecond) {
+        sentNs = sinceFirstNs;
+        ticks |= sinceFirstNs != 0;
+        // Some engines fill the fraction with zeros.
+        resolutionNs = isWholeSecond ? TimeUnit.SECONDS.toNanos(1) : 0;
+    }
+
+    /** How many characters it begins with that the last SendingTime did too. */
+    private int sameAsLast(Value time) {
+        int most = Math.min(text.length, Math.min(textLength, time.length()));
+        int same = 0;
+        while (same < most && text[same] == (byte) time.charAt(same)) {
+            same++;
+        }
+        return same;
+    }
+
+    /** Negative unless it has the usual form, with milliseconds. */
+    private static int millisInMinute(Value time) {
+        if (time.length() != MILLIS_END || time.charAt(SECOND_END) != '.') {
+            return -1;
+        }
+        int seconds = digits(time, MINUTE_END, SECOND_END);
+        int millis = digits(time, SECOND_END + 1, MILLIS_END);
+        return seconds < 0 || seconds > 59 || millis < 0 ? -1 : 1000 * seconds + millis;
     }
 
     /** Negative unless they are all digits. */
-    private static int digits(String text, int from, int to) {
+    private static int digits(Value text, int from, int to) {
         int number = 0;
         for (int at = from; at < to && number >= 0; at++) {
-            int digit = Character.digit(text.charAt(at), 10);
-            number = digit < 0 ? -1 : 10 * number + digit;
+            int digit = text.charAt(at) - '0';
+            number = digit < 0 || digit > 9 ? -1 : 10 * number + digit;
         }
         return number;
-    }
-
-    private void read(String time) {
-        Instant instant = instantOf(time);
-        last = instant;
-        text = time;
-        textSinceNs = loop.nanoTime();
-        useless = instant == null;
-        if (instant != null) {
-            Instant now = Instant.ofEpochMilli(TimeUnit.MICROSECONDS.toMillis(loop.wallMicros()));
-            ticks |= first == null
-                    ? Duration.between(instant, now).abs().compareTo(PLAUSIBLE) < 0
-                    : !instant.equals(first);
-            first = first == null ? instant : first;
-            // Some engines fill the fraction with zeros.
-            resolutionNs = instant.get(ChronoField.NANO_OF_SECOND) == 0 ? TimeUnit.SECONDS.toNanos(1) : 0;
-            sentNs = sinceFirst(instant);
-        }
     }
 
     /** Bounded, so that no sum with it overflows. */

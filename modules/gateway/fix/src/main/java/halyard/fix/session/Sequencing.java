@@ -1,10 +1,10 @@
 package halyard.fix.session;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.session.HeldMessages.Held;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Header;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MessageReader;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
@@ -35,7 +35,6 @@ public final class Sequencing {
 
     private final Arrivals arrivals;
     private final Sender sender;
-    private final MessageReader reader;
     private final HeldMessages held = new HeldMessages();
     private final MessageReader sentReader;
     private final Listener listener;
@@ -54,8 +53,7 @@ public final class Sequencing {
         this.listener = listener;
         this.arrivals = arrivals;
         sender = context.sender();
-        reader = context.thread().reader;
-        sentReader = context.thread().sentReader;
+        sentReader = context.thread().spareReader;
     }
 
     public long expected() {
@@ -81,7 +79,7 @@ public final class Sequencing {
     }
 
     /** Returns whether the message is the next in turn, and is not one that only concerns the numbers. */
-    public boolean admits(FIXMessage message, long number, long nowNs) {
+    public boolean admits(Message message, long number, long nowNs) {
         char type = MsgType.of(message);
         if (type == MsgType.SEQUENCE_RESET && !Fields.flag(message, Tag.GAP_FILL_FLAG)) {
             skipTo(message);
@@ -95,7 +93,7 @@ public final class Sequencing {
         if (inTurn) {
             lastInTurn = expected++;
             progressNs = nowNs;
-        } else if (held.add(new Held(number, reader.frame(), arrivals.newDeadline(message)))) {
+        } else if (held.add(new Held(number, message.frame(), arrivals.newDeadline(message)))) {
             askForGap(number, nowNs);
         } else {
             listener.logOut("over " + HeldMessages.MAX_BYTES + " bytes came behind the gap at " + expected);
@@ -125,7 +123,7 @@ public final class Sequencing {
     }
 
     /** Like {@link #admits}, for a message from {@link #takeHeld}. */
-    public boolean admitsHeld(FIXMessage message) {
+    public boolean admitsHeld(Message message) {
         char type = MsgType.of(message);
         if (type == MsgType.SEQUENCE_RESET) {
             fillAgain(message);
@@ -133,7 +131,7 @@ public final class Sequencing {
         return type != MsgType.SEQUENCE_RESET && type != MsgType.RESEND_REQUEST && type != MsgType.LOGOUT;
     }
 
-    private void onTooLow(FIXMessage message, long number, long nowNs) {
+    private void onTooLow(Message message, long number, long nowNs) {
         char type = MsgType.of(message);
         if (Fields.flag(message, Tag.POSS_DUP_FLAG)) {
             if (type != MsgType.SEQUENCE_RESET) {
@@ -149,7 +147,7 @@ public final class Sequencing {
     }
 
     /** A gap fill may start among messages that were held, and reach beyond them. */
-    private void fillAgain(FIXMessage gapFill) {
+    private void fillAgain(Message gapFill) {
         expected = Math.max(expected, Fields.number(gapFill, Tag.NEW_SEQ_NO));
     }
 
@@ -166,7 +164,7 @@ public final class Sequencing {
         sender.send();
     }
 
-    private void skipTo(FIXMessage message) {
+    private void skipTo(Message message) {
         long next = Fields.number(message, Tag.NEW_SEQ_NO);
         if (next < expected) {
             throw new Malformed(Tag.NEW_SEQ_NO, Malformed.WRONG_VALUE, "must be at least " + expected);
@@ -174,7 +172,7 @@ public final class Sequencing {
         expected = next;
     }
 
-    private void resend(FIXMessage message, long nowNs) {
+    private void resend(Message message, long nowNs) {
         long newest = sender.nextNumber() - 1;
         long first = Fields.number(message, Tag.BEGIN_SEQ_NO);
         long end = Fields.number(message, Tag.END_SEQ_NO);

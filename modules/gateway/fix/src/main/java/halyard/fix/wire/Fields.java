@@ -1,9 +1,6 @@
 package halyard.fix.wire;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import halyard.orders.ClientId;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads a message's fields, and throws {@link Malformed} for one that is missing or can't be read. */
 public final class Fields {
@@ -11,12 +8,12 @@ public final class Fields {
 
     private Fields() {}
 
-    public static boolean has(FIXMessage message, int tag) {
+    public static boolean has(Message message, int tag) {
         return message.indexOf(tag) >= 0;
     }
 
-    public static FIXValue required(FIXMessage message, int tag) {
-        FIXValue value = message.valueOf(tag);
+    public static Value required(Message message, int tag) {
+        Value value = message.valueOf(tag);
         if (value == null) {
             throw new Malformed(tag, Malformed.TAG_MISSING, "is required");
         }
@@ -27,19 +24,19 @@ public final class Fields {
     }
 
     /** False if it is left out. */
-    public static boolean flag(FIXMessage message, int tag) {
+    public static boolean flag(Message message, int tag) {
         return has(message, tag) && oneOf(message, tag, "YN") == 'Y';
     }
 
-    public static char oneOf(FIXMessage message, int tag, String allowed) {
-        FIXValue value = required(message, tag);
+    public static char oneOf(Message message, int tag, String allowed) {
+        Value value = required(message, tag);
         if (value.length() != 1 || allowed.indexOf(value.charAt(0)) < 0) {
             throw new Malformed(tag, Malformed.WRONG_VALUE, "must be one of " + String.join(", ", allowed.split("")));
         }
         return value.charAt(0);
     }
 
-    public static long number(FIXMessage message, int tag) {
+    public static long number(Message message, int tag) {
         long number = numberOrNegative(required(message, tag));
         if (number < 0) {
             throw new Malformed(tag, Malformed.WRONG_FORMAT, "must be a whole number");
@@ -47,20 +44,20 @@ public final class Fields {
         return number;
     }
 
-    public static long numberOrNegative(FIXValue value) {
+    public static long numberOrNegative(Value value) {
+        long number = 0;
         for (int i = 0; i < value.length(); i++) {
-            if (value.byteAt(i) < '0' || value.byteAt(i) > '9') {
+            char next = value.charAt(i);
+            if (next < '0' || next > '9') {
                 return -1;
             }
+            number = 10 * number + next - '0';
         }
-        return value.length() == 0 || value.length() > MAX_DIGITS ? -1 : value.asInt();
+        return value.length() == 0 || value.length() > MAX_DIGITS ? -1 : number;
     }
 
     /** Returns false, leaving the ID empty, if the value is no client ID. */
-    public static boolean readId(FIXMessage message, int tag, ClientId id) {
-        FIXValue value = required(message, tag);
-        var text = new byte[value.length()];
-        value.copyTo(text);
-        return id.setText(new UnsafeBuffer(text), 0, text.length);
+    public static boolean readId(Message message, int tag, ClientId id) {
+        return required(message, tag).readId(id);
     }
 }

@@ -1,7 +1,5 @@
 package halyard.fix.wire;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -37,9 +35,9 @@ public final class Header {
     }
 
     /** The optional fields may come anywhere, since programs often append PossResend to a message that is made. */
-    public static void check(FIXMessage message) {
+    public static void check(Message message) {
         boolean inBody = false;
-        for (int i = 1; i < message.getFieldCount(); i++) {
+        for (int i = 1; i < message.fieldCount(); i++) {
             int tag = message.tagAt(i);
             if (!isEnvelope(tag)) {
                 inBody |= tag < 628 || tag > 630; // Those are the header's hops.
@@ -54,7 +52,7 @@ public final class Header {
     }
 
     /** To the second, since an engine may give the two times with different precisions. */
-    public static void checkOriginalTime(FIXMessage duplicate) {
+    public static void checkOriginalTime(Message duplicate) {
         Instant first = time(duplicate, Tag.ORIG_SENDING_TIME);
         if (first.isAfter(time(duplicate, Tag.SENDING_TIME))) {
             throw new Malformed(Tag.ORIG_SENDING_TIME, Malformed.WRONG_TIME, "is later than SendingTime");
@@ -72,17 +70,17 @@ public final class Header {
     }
 
     /** 0 if the message has no such time. */
-    public static long millisOf(FIXMessage message, int tag) {
-        FIXValue value = message.valueOf(tag);
+    public static long millisOf(Message message, int tag) {
+        Value value = message.valueOf(tag);
         Instant time = value == null ? null : instantOf(value);
         return time == null || time.isBefore(Instant.EPOCH) || time.isAfter(LAST_TIME) ? 0 : time.toEpochMilli();
     }
 
     /** Addresses an answer to the third party that a message came from. */
-    public static Draft routeBack(FIXMessage message, Draft answer) {
+    public static Draft routeBack(Message message, Draft answer) {
         for (int[] pair : ROUTES) {
             for (int side = 0; side < 2; side++) {
-                FIXValue value = message.valueOf(pair[side]);
+                Value value = message.valueOf(pair[side]);
                 if (value != null && value.length() > 0) {
                     answer.put(pair[1 - side], value);
                 }
@@ -98,7 +96,7 @@ public final class Header {
                 || tag == Tag.SENDING_TIME;
     }
 
-    private static Instant time(FIXMessage message, int tag) {
+    private static Instant time(Message message, int tag) {
         Instant time = instantOf(Fields.required(message, tag));
         if (time == null) {
             throw new Malformed(tag, Malformed.WRONG_FORMAT, "must be a UTC timestamp");

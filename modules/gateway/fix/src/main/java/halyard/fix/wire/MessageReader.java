@@ -1,11 +1,10 @@
 package halyard.fix.wire;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +24,9 @@ public final class MessageReader {
     private static final byte SOH = FieldParser.SOH;
 
     private final byte[] frame =
-            new byte[START.capacity() + MAX_LENGTH_DIGITS + 1 + MAX_QUOTE_BODY_LENGTH + TRAILER_LENGTH];
+            new byte[START.capacity() + MAX_LENGTH_DIGITS + 1 + MAX_QUOTE_BODY_LENGTH + TRAILER_LENGTH + Long.BYTES];
     private final UnsafeBuffer frameView = new UnsafeBuffer(frame);
-    private final FieldParser parser = new FieldParser();
-    private int frameLength;
+    private final FieldParser parser = new FieldParser(frameView);
     private @Nullable Malformed flaw;
     private int garbledBytes;
     private int excessBytes;
@@ -39,7 +37,7 @@ public final class MessageReader {
      * The next sound message, which starts with its MsgType and is valid until the next call, or null if more bytes must
      * come first. It passes over garbled bytes, and takes only the start of a message that is too long.
      */
-    public @Nullable FIXMessage next(ByteBuf input) {
+    public @Nullable Message next(ByteBuf input) {
         garbledBytes = 0;
         otherVersion = false;
         while (input.readableBytes() >= START.capacity()) {
@@ -69,9 +67,9 @@ public final class MessageReader {
         return flaw;
     }
 
-    /** A copy of the last message's bytes. */
-    public byte[] frame() {
-        return Arrays.copyOf(frame, frameLength);
+    /** Like {@link #next}, for a {@link Message#frame}. */
+    public Message readAgain(byte[] kept) {
+        return Objects.requireNonNull(next(Unpooled.wrappedBuffer(kept)));
     }
 
     /** That the last call of {@link #next} passed over. */
@@ -125,7 +123,7 @@ public final class MessageReader {
 
     private boolean parse(ByteBuf input, int length) {
         input.getBytes(input.readerIndex(), frame, 0, length);
-        frameLength = length;
+        parser.message.frameLength = length;
         int trailer = length - TRAILER_LENGTH;
         if (excessBytes == 0 && (frame[trailer - 1] != SOH || !isRightTrailer(trailer))) {
             return false;
@@ -136,21 +134,17 @@ public final class MessageReader {
         while (frame[end - 1] != SOH) {
             end--;
         }
-        flaw = parser.parse(frameView, body, end);
+        flaw = parser.parse(body, end);
         if (excessBytes > 0) {
             int bodyLength = bodyLimit + excessBytes;
             flaw = new Malformed(
                     Malformed.WRONG_VALUE, "a body of " + bodyLength + " bytes is over the limit of " + bodyLimit);
         }
-        return parser.message.getFieldCount() > 0 && parser.message.tagAt(0) == Tag.MSG_TYPE;
+        return parser.message.fieldCount() > 0 && parser.message.tagAt(0) == Tag.MSG_TYPE;
     }
 
     private boolean isRightTrailer(int at) {
-        int sum = 0;
-        for (int i = 0; i < at; i++) {
-            sum += frame[i];
-        }
-        sum &= 0xFF;
+        int sum = Checksum.of(frameView, 0, at);
         return frame[at] == '1'
                 && frame[at + 1] == '0'
                 && frame[at + 2] == '='

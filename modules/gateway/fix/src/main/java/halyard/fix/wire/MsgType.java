@@ -1,7 +1,5 @@
 package halyard.fix.wire;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -46,12 +44,12 @@ public final class MsgType {
 
     private MsgType() {}
 
-    public static boolean isDefined(FIXMessage message) {
+    public static boolean isDefined(Message message) {
         return DEFINED.matcher(message.valueAt(0).toString()).matches();
     }
 
-    public static char of(FIXMessage message) {
-        FIXValue type = message.valueAt(0);
+    public static char of(Message message) {
+        Value type = message.valueAt(0);
         if (type.length() == 1) {
             return type.charAt(0);
         }

@@ -1,8 +1,9 @@
 package halyard.fix.wire;
 
+import halyard.runtime.PlainSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import java.nio.ByteBuffer;
+import io.netty.channel.unix.Socket;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,14 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     private static final int CHUNK_BYTES = 32 * 1024;
 
+    /** A turn may write a report to each of hundreds of connections, and the thread's pool has few large buffers. */
+    private static final int FIRST_CHUNK_BYTES = 1024;
+
     private final Channel channel;
     private final Consumer<Outbox> flushSoon;
     private @Nullable ByteBuf chunk;
+    private @Nullable Socket plainSocket;
+    private boolean hasFlushed;
     private int handedBytes;
     private boolean flushDue;
 
@@ -29,6 +35,15 @@ public final class Outbox {
     /** Behind a stalled write, messages stay in the chunk, where later ones can pack in beside them. */
     public void flush() {
         flushDue = false;
+        if (!hasFlushed && channel.isActive()) {
+            hasFlushed = true;
+            plainSocket = PlainSocket.of(channel);
+        }
+        if (handedBytes == 0 && chunk != null && PlainSocket.sendsWhole(plainSocket, chunk)) {
+            chunk.release();
+            chunk = null;
+            return;
+        }
         if (handedBytes == 0) {
             handOver();
         }
@@ -53,17 +68,15 @@ public final class Outbox {
         });
     }
 
-    /** Returns the buffer that now ends with the message. */
-    ByteBuf append(ByteBuffer header, ByteBuffer body) {
-        if (chunk != null && chunk.writableBytes() < header.remaining() + body.remaining()) {
+    void append(byte[] bytes, int offset, int length) {
+        if (chunk != null && chunk.maxWritableBytes() < length) {
             handOver();
         }
         if (chunk == null) {
-            chunk = channel.alloc().directBuffer(CHUNK_BYTES, CHUNK_BYTES);
+            chunk = channel.alloc().directBuffer(FIRST_CHUNK_BYTES, CHUNK_BYTES);
         }
-        ByteBuf last = chunk.writeBytes(header).writeBytes(body);
+        chunk.writeBytes(bytes, offset, length);
         askForFlush();
-        return last;
     }
 
     private void askForFlush() {

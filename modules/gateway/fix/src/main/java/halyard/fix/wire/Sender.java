@@ -1,14 +1,13 @@
 package halyard.fix.wire;
 
 import halyard.runtime.Loop;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a connection's messages their headers and numbers. */
 public final class Sender {
     /** Gets the bytes of each message that is sent. */
     interface Log {
-        void append(char type, ByteBuf bytes, int offset, int length);
+        void append(char type, byte[] bytes, int offset, int length);
     }
 
     public final Outbox outbox;
@@ -16,31 +15,33 @@ public final class Sender {
     private final Loop loop;
     private final Draft draft;
 
-    private final String senderCompId;
-    private final String targetCompId;
+    private final byte[] compIds;
     private long nextNumber;
     private @Nullable Log log;
     private char begunType;
+    private long begunMicros;
     private boolean retired;
 
     public Sender(Loop loop, Draft draft, Outbox outbox, String senderCompId, String targetCompId, long firstNumber) {
         this.loop = loop;
         this.draft = draft;
         this.outbox = outbox;
-        this.senderCompId = senderCompId;
-        this.targetCompId = targetCompId;
+        compIds = draft.begin()
+                .put(Tag.SENDER_COMP_ID, senderCompId)
+                .put(Tag.TARGET_COMP_ID, targetCompId)
+                .fields();
         nextNumber = firstNumber;
     }
 
     /** Starts the next message. Nothing else may be begun on this thread until {@link #send}. */
     public Draft begin(char type) {
         begunType = type;
-        draft.message.reset();
-        return draft.putType(Tag.MSG_TYPE, type)
-                .put(Tag.SENDER_COMP_ID, senderCompId)
-                .put(Tag.TARGET_COMP_ID, targetCompId)
+        begunMicros = loop.wallMicros();
+        return draft.begin()
+                .putType(Tag.MSG_TYPE, type)
+                .putFields(compIds)
                 .put(Tag.MSG_SEQ_NUM, nextNumber)
-                .putTime(Tag.SENDING_TIME, loop.wallMicros());
+                .putTime(Tag.SENDING_TIME, begunMicros);
     }
 
     /** The connection has new numbers, so what the old session still has to say is dropped. */
@@ -52,11 +53,10 @@ public final class Sender {
         if (retired) {
             return;
         }
-        Framer framed = draft.framer.frame(draft.message);
-        int length = framed.header.remaining() + framed.body.remaining();
-        ByteBuf chunk = outbox.append(framed.header, framed.body);
+        int start = draft.finish();
+        outbox.append(draft.bytes, start, draft.end() - start);
         if (log != null) {
-            log.append(begunType, chunk, chunk.writerIndex() - length, length);
+            log.append(begunType, draft.bytes, start, draft.end() - start);
         }
         nextNumber++;
     }
@@ -70,8 +70,8 @@ public final class Sender {
     }
 
     /** The SendingTime of the message that has been begun. */
-    CharSequence now() {
-        return Fields.required(draft.message, Tag.SENDING_TIME);
+    long begunMicros() {
+        return begunMicros;
     }
 
     void logTo(@Nullable Log newLog) {

@@ -1,6 +1,5 @@
 package halyard.fix.wire;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
@@ -58,7 +57,7 @@ public final class SentLog implements Sender.Log {
     private void sendKept(long first, long last) {
         ByteBuf kept = Unpooled.copiedBuffer(older, newer);
         for (long number = oldestNumber; number <= last; number++) {
-            FIXMessage message = Objects.requireNonNull(reader.next(kept));
+            Message message = Objects.requireNonNull(reader.next(kept));
             if (number >= first && NEVER_RESENT.indexOf(MsgType.of(message)) < 0) {
                 fillGapUpTo(number);
                 sendAgain(message);
@@ -68,7 +67,7 @@ public final class SentLog implements Sender.Log {
     }
 
     @Override
-    public void append(char type, ByteBuf bytes, int offset, int length) {
+    public void append(char type, byte[] bytes, int offset, int length) {
         if (firstToResend == Long.MAX_VALUE && NEVER_RESENT.indexOf(type) < 0) {
             firstToResend = sender.nextNumber();
         }
@@ -86,7 +85,7 @@ public final class SentLog implements Sender.Log {
         if (sender.nextNumber() < number) {
             sender.begin(MsgType.SEQUENCE_RESET)
                     .putFlag(Tag.POSS_DUP_FLAG, true)
-                    .put(Tag.ORIG_SENDING_TIME, sender.now())
+                    .putTime(Tag.ORIG_SENDING_TIME, sender.begunMicros())
                     .putFlag(Tag.GAP_FILL_FLAG, true)
                     .put(Tag.NEW_SEQ_NO, number);
             sender.send();
@@ -94,11 +93,11 @@ public final class SentLog implements Sender.Log {
         }
     }
 
-    private void sendAgain(FIXMessage message) {
+    private void sendAgain(Message message) {
         Draft again = sender.begin(MsgType.of(message))
                 .putFlag(Tag.POSS_DUP_FLAG, true)
                 .put(Tag.ORIG_SENDING_TIME, Fields.required(message, Tag.SENDING_TIME));
-        for (int i = HEADER_FIELDS; i < message.getFieldCount(); i++) {
+        for (int i = HEADER_FIELDS; i < message.fieldCount(); i++) {
             again.put(message.tagAt(i), message.valueAt(i));
         }
         sender.send();

@@ -5,6 +5,7 @@ public final class Tag {
     public static final int ACCOUNT = 1;
     public static final int AVG_PX = 6;
     public static final int BEGIN_SEQ_NO = 7;
+    public static final int CHECK_SUM = 10;
     public static final int CL_ORD_ID = 11;
     public static final int CUM_QTY = 14;
     public static final int END_SEQ_NO = 16;
@@ -145,5 +146,25 @@ public final class Tag {
     public static final int BLOCKED_BY_OPERATOR = 20072;
     public static final int FROZEN = 20073;
 
+    /** Of a tag that is neither FIX 4.4's nor the venue's own. */
+    static final int NO_SLOT = 0;
+
+    private static final int STANDARD_SLOTS = 1024;
+    private static final int FIRST_OWN = 20_000;
+    private static final int OWN_SLOTS = 128;
+    static final int SLOTS = STANDARD_SLOTS + OWN_SLOTS;
+
     private Tag() {}
+
+    /** A place in a small table of tags. */
+    static int slotOf(int tag) {
+        if (tag < STANDARD_SLOTS) {
+            return Math.max(tag, NO_SLOT);
+        }
+        return tag >= FIRST_OWN && tag < FIRST_OWN + OWN_SLOTS ? tag - FIRST_OWN + STANDARD_SLOTS : NO_SLOT;
+    }
+
+    static int inSlot(int slot) {
+        return slot < STANDARD_SLOTS ? slot : slot - STANDARD_SLOTS + FIRST_OWN;
+    }
 }

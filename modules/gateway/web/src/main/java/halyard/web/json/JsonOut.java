@@ -1,10 +1,8 @@
 package halyard.web.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
-import com.fasterxml.jackson.core.io.SerializedString;
 import halyard.orders.ClientId;
 import halyard.venue.Step;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -12,20 +10,23 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one JSON object, and is reused once that is finished. Every 64-bit number and decimal goes as a string, which
- * JavaScript can't round.
+ * JavaScript can't round. Names are the program's own, and need no escapes. Jackson writes any value that does.
  */
 public final class JsonOut {
-    private static final JsonFactory FACTORY =
-            new JsonFactoryBuilder().rootValueSeparator((String) null).build();
+    private static final JsonFactory FACTORY = new JsonFactory();
     private static final int MAX_SPARES = 4;
     private static final int MAX_SPARE_BYTES = 1 << 20;
+
+    /** For any number, decimal or ID, and the punctuation around it. */
+    private static final int VALUE_BYTES = 64;
+
     private static final FastThreadLocal<ArrayDeque<JsonOut>> SPARES = new FastThreadLocal<>() {
         @Override
         protected ArrayDeque<JsonOut> initialValue() {
@@ -33,29 +34,19 @@ public final class JsonOut {
         }
     };
 
-    /** Of fields and enums, and so never a client's text. */
-    private static final Map<String, SerializedString> ENCODED_NAMES = new ConcurrentHashMap<>();
+    private byte[] bytes = new byte[512];
+    private final UnsafeBuffer view = new UnsafeBuffer(bytes);
+    private int length;
+    private int depth;
 
-    private interface Write {
-        void run() throws IOException;
-    }
+    /** A bit for each level that is open, from the innermost up. It is set for an array. */
+    private long arrays;
 
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
-    private final byte[] scratch = new byte[64];
-    private final UnsafeBuffer scratchView = new UnsafeBuffer(scratch);
-    private final JsonGenerator json;
-
-    private JsonOut() {
-        try {
-            json = FACTORY.createGenerator(bytes);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
+    private JsonOut() {}
 
     public static JsonOut start() {
         JsonOut spare = SPARES.get().pollLast();
-        return (spare == null ? new JsonOut() : spare).object();
+        return (spare == null ? new JsonOut() : spare).open('{');
     }
 
     public static JsonOut of(String type) {
@@ -63,108 +54,186 @@ public final class JsonOut {
     }
 
     public JsonOut text(String name, @Nullable String value) {
-        return field(name).write(() -> json.writeString(value));
+        return value == null ? field(name).put("null") : field(name).putString(value);
     }
 
     public JsonOut name(String name, @Nullable Enum<?> value) {
-        return value == null ? text(name, null) : field(name).write(() -> json.writeString(encoded(Names.of(value))));
+        return value == null
+                ? text(name, null)
+                : field(name).put('"').put(Names.of(value)).put('"');
     }
 
     public JsonOut id(String name, ClientId id) {
-        return id.isEmpty() ? text(name, null) : field(name).writeScratch(id.getText(scratchView, 0));
+        if (id.isEmpty()) {
+            return text(name, null);
+        }
+        field(name);
+        int start = length + 1;
+        int end = start + id.getText(view, start);
+        for (int at = start; at < end; at++) {
+            if (!isPlain(bytes[at])) {
+                return putEscaped(id.toString());
+            }
+        }
+        return put('"').moveTo(end).put('"');
     }
 
     public JsonOut integer(String name, int value) {
-        return field(name).write(() -> json.writeNumber(value));
+        return field(name).putNumber(value);
     }
 
     public JsonOut wide(String name, long value) {
-        return field(name).writeScratch(NumberOutput.outputLong(value, scratch, 0));
+        return field(name).put('"').putNumber(value).put('"');
     }
 
     public JsonOut decimal(String name, Step step, long count) {
-        return step.equals(Step.ONE) ? wide(name, count) : text(name, step.format(count));
+        field(name).put('"');
+        return moveTo(length + step.write(count, view, length)).put('"');
     }
 
     /** Writes what {@link halyard.orders.TradeId} does, without garbage. */
     public JsonOut tradeId(int instrument, long sequence, int fillIndex) {
-        int end = NumberOutput.outputInt(instrument, scratch, 0);
-        scratch[end] = '-';
-        end = NumberOutput.outputLong(sequence, scratch, end + 1);
-        scratch[end] = '-';
-        return field("trade_id").writeScratch(NumberOutput.outputInt(fillIndex, scratch, end + 1));
+        field("trade_id").put('"').putNumber(instrument).put('-').putNumber(sequence);
+        return put('-').putNumber(fillIndex).put('"');
     }
 
     public JsonOut flag(String name, boolean value) {
-        return field(name).write(() -> json.writeBoolean(value));
+        return field(name).put(value ? "true" : "false");
     }
 
     /** Starts an array, which {@link #end} ends. */
     public JsonOut array(String name) {
-        return field(name).write(() -> json.writeStartArray());
+        return field(name).open('[');
     }
 
     /** Starts an object in an array, which {@link #end} ends. */
     public JsonOut object() {
-        return write(() -> json.writeStartObject());
+        return next(0).open('{');
     }
 
     /** Starts an object, which {@link #end} ends. */
     public JsonOut object(String name) {
-        return field(name).object();
+        return field(name).open('{');
     }
 
     /** Starts an array in an array, which {@link #end} ends. */
     public JsonOut array() {
-        return write(() -> json.writeStartArray());
+        return next(0).open('[');
     }
 
     public JsonOut item(int value) {
-        return write(() -> json.writeNumber(value));
+        return next(0).putNumber(value);
     }
 
     /** Adds a string to an array. */
     public JsonOut item(String value) {
-        return write(() -> json.writeString(value));
+        return next(0).putString(value);
     }
 
     public JsonOut end() {
-        return json.getOutputContext().inArray() ? write(json::writeEndArray) : write(json::writeEndObject);
+        if (depth == 0) {
+            throw new IllegalStateException("nothing is open");
+        }
+        makeRoom(0);
+        put((arrays & 1) == 0 ? '}' : ']');
+        arrays >>>= 1;
+        depth--;
+        return this;
     }
 
     /** Ends whatever is still open. This object must not be used again. */
     public byte[] finish() {
-        do {
-            end();
-        } while (!json.getOutputContext().inRoot());
-        write(json::flush);
-        byte[] whole = bytes.toByteArray();
-        bytes.reset();
-        if (whole.length <= MAX_SPARE_BYTES && SPARES.get().size() < MAX_SPARES) {
-            SPARES.get().add(this);
-        }
+        endAll();
+        byte[] whole = Arrays.copyOf(bytes, length);
+        recycle();
         return whole;
     }
 
-    private static SerializedString encoded(String name) {
-        SerializedString known = ENCODED_NAMES.get(name);
-        return known != null ? known : ENCODED_NAMES.computeIfAbsent(name, SerializedString::new);
+    /** The same without a copy. The bytes are valid only during the call. */
+    public void finish(ObjIntConsumer<byte[]> bytesAndLength) {
+        endAll();
+        bytesAndLength.accept(bytes, length);
+        recycle();
+    }
+
+    private void endAll() {
+        do {
+            end();
+        } while (depth > 0);
+    }
+
+    private void recycle() {
+        length = 0;
+        if (bytes.length <= MAX_SPARE_BYTES && SPARES.get().size() < MAX_SPARES) {
+            SPARES.get().add(this);
+        }
+    }
+
+    private JsonOut open(char bracket) {
+        arrays = arrays << 1 | (bracket == '[' ? 1 : 0);
+        depth++;
+        return put(bracket);
     }
 
     private JsonOut field(String name) {
-        return write(() -> json.writeFieldName(encoded(name)));
+        return next(name.length()).put('"').put(name).put('"').put(':');
     }
 
-    private JsonOut writeScratch(int length) {
-        return write(() -> json.writeUTF8String(scratch, 0, length));
+    private JsonOut next(int nameLength) {
+        makeRoom(nameLength);
+        return bytes[length - 1] == '{' || bytes[length - 1] == '[' ? this : put(',');
     }
 
-    private JsonOut write(Write step) {
-        try {
-            step.run();
-            return this;
+    private void makeRoom(int more) {
+        if (length + more + VALUE_BYTES > bytes.length) {
+            bytes = Arrays.copyOf(bytes, 2 * (length + more + VALUE_BYTES));
+            view.wrap(bytes);
+        }
+    }
+
+    private JsonOut putString(String value) {
+        for (int at = 0; at < value.length(); at++) {
+            if (!isPlain(value.charAt(at))) {
+                return putEscaped(value);
+            }
+        }
+        makeRoom(value.length());
+        return put('"').put(value).put('"');
+    }
+
+    private JsonOut putEscaped(String value) {
+        var escaped = new ByteArrayOutputStream();
+        try (JsonGenerator json = FACTORY.createGenerator(escaped)) {
+            json.writeString(value);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        makeRoom(escaped.size());
+        view.putBytes(length, escaped.toByteArray());
+        return moveTo(length + escaped.size());
+    }
+
+    private JsonOut putNumber(long value) {
+        return moveTo(NumberOutput.outputLong(value, bytes, length));
+    }
+
+    @SuppressWarnings("deprecation") // No other method copies ASCII without garbage.
+    private JsonOut put(String ascii) {
+        ascii.getBytes(0, ascii.length(), bytes, length);
+        return moveTo(length + ascii.length());
+    }
+
+    private JsonOut put(char ascii) {
+        bytes[length++] = (byte) ascii;
+        return this;
+    }
+
+    private JsonOut moveTo(int end) {
+        length = end;
+        return this;
+    }
+
+    private static boolean isPlain(int character) {
+        return character >= ' ' && character <= '~' && character != '"' && character != '\\';
     }
 }

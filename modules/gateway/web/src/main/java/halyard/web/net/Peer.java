@@ -16,6 +16,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One client's socket: its unsent bytes, its silence and its end. It is the last handler of the pipeline. */
@@ -88,6 +89,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** Messages, and failures to decode, that came while it could not handle them. They are those of one read. */
     private final ArrayDeque<Object> unhandled = new ArrayDeque<>(0);
 
+    private final Runnable chargedTurn;
     private @Nullable Protocol protocol;
     private boolean handling = true;
     private boolean awaitsStart;
@@ -113,6 +115,8 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         inputClock = InputClock.of(channel);
         gate = ReadGate.of(channel);
         unsent = new SendBuffer(channel);
+        Runnable turn = () -> Objects.requireNonNull(protocol).onTurn();
+        chargedTurn = () -> gate.charge(turn);
         Sockets.limitReadsPerTurn(channel);
         heardNs = loop.nanoTime();
         drainedNs = heardNs;
@@ -294,10 +298,18 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** Like {@link #write}, for a message that is encoded. One buffer for a turn costs far less than one for each. */
     public void append(byte[] head, int headLength, byte[] body) {
+        append(head, headLength, body, body.length);
+    }
+
+    public void append(byte[] head, int headLength, byte[] body, int bodyLength) {
         if (open) {
-            unsent.append(head, headLength, body);
+            unsent.append(head, headLength, body, bodyLength);
             onQueued();
         }
+    }
+
+    public void allowDirectWrites() {
+        unsent.allowDirectWrites();
     }
 
     /** Counts a request or answer that waits for its turn, or with a negative length, no longer does. */
@@ -357,8 +369,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     void finishTurn() {
         if (open && protocol != null) {
-            Runnable turn = protocol::onTurn;
-            guard(() -> gate.charge(turn));
+            guard(chargedTurn);
         }
         due = false;
         if (open) {

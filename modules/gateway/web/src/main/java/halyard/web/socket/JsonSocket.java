@@ -53,6 +53,7 @@ abstract class JsonSocket implements Peer.Protocol {
         this.decoder = decoder;
         this.firstType = firstType;
         this.pingAfterNs = pingAfterNs;
+        peer.allowDirectWrites();
     }
 
     /** Whether its first message has been taken. */
@@ -66,15 +67,19 @@ abstract class JsonSocket implements Peer.Protocol {
     void beforeClose() {}
 
     final void sendFrame(byte[] json) {
+        sendFrame(json, json.length);
+    }
+
+    final void sendFrame(byte[] json, int length) {
         head.clear().put(FINAL_TEXT);
-        if (json.length < LENGTH_IN_SHORT) {
-            head.put((byte) json.length);
-        } else if (json.length <= 0xFFFF) {
-            head.put(LENGTH_IN_SHORT).putShort((short) json.length);
+        if (length < LENGTH_IN_SHORT) {
+            head.put((byte) length);
+        } else if (length <= 0xFFFF) {
+            head.put(LENGTH_IN_SHORT).putShort((short) length);
         } else {
-            head.put(LENGTH_IN_LONG).putLong(json.length);
+            head.put(LENGTH_IN_LONG).putLong(length);
         }
-        peer.append(head.array(), head.position(), json);
+        peer.append(head.array(), head.position(), json, length);
     }
 
     public final void close(Closing cause, String reason) {

@@ -3,8 +3,10 @@ package halyard.web.socket;
 import halyard.web.json.JsonOut;
 import halyard.web.net.Peer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The output of a WebSocket with a session. What is sent before the logon's answer waits for that. */
@@ -19,6 +21,7 @@ abstract class SessionSocket extends JsonSocket {
 
     private static final long PING_AFTER_NS = 400_000_000;
 
+    private final ObjIntConsumer<byte[]> sender = this::send;
     private int sentSincePing;
 
     /** What is sent while the logon has no answer, and must follow that. */
@@ -50,7 +53,7 @@ abstract class SessionSocket extends JsonSocket {
     }
 
     void send(JsonOut message) {
-        send(message.finish());
+        message.finish(sender);
     }
 
     int backlog() {
@@ -62,14 +65,18 @@ abstract class SessionSocket extends JsonSocket {
     }
 
     void send(byte[] json) {
+        send(json, json.length);
+    }
+
+    private void send(byte[] json, int length) {
         if (held != null) {
-            held.add(json);
-            heldBytes += json.length;
+            held.add(Arrays.copyOf(json, length));
+            heldBytes += length;
             peer.setHandling(heldBytes <= MAX_HELD_BYTES);
             return;
         }
-        sendFrame(json);
-        sentSincePing += json.length;
+        sendFrame(json, length);
+        sentSincePing += length;
         if (sentSincePing >= PING_EVERY_BYTES) {
             sentSincePing = 0;
             peer.append(EMPTY_PING, EMPTY_PING.length, new byte[0]);

@@ -1,11 +1,11 @@
 package halyard.dialects.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.dialects.GatewayHealth;
 import halyard.dialects.Listing;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MessageReader;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Outbox;
@@ -146,7 +146,7 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> nothing) {
-        for (FIXMessage message = reader.next(input); message != null && !closed; message = reader.next(input)) {
+        for (Message message = reader.next(input); message != null && !closed; message = reader.next(input)) {
             if (Fields.number(message, Tag.MSG_SEQ_NUM) != expected++) {
                 throw new IllegalStateException("the gateway's messages have a gap before " + message);
             }
@@ -169,7 +169,7 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
         }
     }
 
-    private void onMessage(ChannelHandlerContext context, FIXMessage message) {
+    private void onMessage(ChannelHandlerContext context, Message message) {
         switch (MsgType.of(message)) {
             case MsgType.LOGON -> {
                 answers.accepted("");
@@ -196,7 +196,7 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
         }
     }
 
-    private void onRefusal(FIXMessage message, int numberTag) {
+    private void onRefusal(Message message, int numberTag) {
         long request = requests.find(Fields.number(message, numberTag));
         if (!Fields.has(message, Tag.RETRY_CAUSE)) {
             answers.invalid(request, text(message));
@@ -222,7 +222,7 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
         return Objects.requireNonNull(sender);
     }
 
-    private static String text(FIXMessage message) {
+    private static String text(Message message) {
         return Fields.required(message, Tag.TEXT).toString();
     }
 

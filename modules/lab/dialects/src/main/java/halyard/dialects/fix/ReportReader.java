@@ -1,12 +1,13 @@
 package halyard.dialects.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import halyard.client.Ack;
 import halyard.client.FillReport;
 import halyard.dialects.Listing;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.fix.wire.Value;
 import halyard.load.dialect.Answers;
 import halyard.load.dialect.Dialect;
 import halyard.orders.ActionKind;
@@ -25,6 +26,9 @@ import java.util.List;
  * verifies those.
  */
 final class ReportReader {
+    private static final ActionKind[] KINDS = ActionKind.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
     private final Answers answers;
     private final Listing listing;
     private final long[] lastNumbers;
@@ -40,7 +44,7 @@ final class ReportReader {
         Arrays.setAll(streams, shard -> new Group());
     }
 
-    void read(FIXMessage message) {
+    void read(Message message) {
         boolean isAck = Fields.has(message, Tag.ACTION_KIND);
         if (!isAck && !Fields.has(message, Tag.FILL_INDEX)) {
             return; // The rest of an order is cancelled, as its ack's outcome has said.
@@ -64,21 +68,35 @@ final class ReportReader {
         }
     }
 
-    private static String text(FIXMessage message, int tag) {
+    private static String text(Message message, int tag) {
         return Fields.required(message, tag).toString();
     }
 
-    private static long numberOrZero(FIXMessage message, int tag) {
+    private static long numberOrZero(Message message, int tag) {
         return Fields.has(message, tag) ? Fields.number(message, tag) : 0;
     }
 
-    private static long steps(FIXMessage message, int tag, Step step) {
-        return Fields.has(message, tag) ? step.count(text(message, tag)) : 0;
+    private static long steps(Message message, int tag, Step step) {
+        return Fields.has(message, tag) ? step.count(Fields.required(message, tag)) : 0;
     }
 
-    private static long orderId(FIXMessage message) {
-        String id = text(message, Tag.ORDER_ID);
-        return Long.parseLong(id, id.indexOf('-') + 1, id.length(), 10);
+    private static long orderId(Message message) {
+        Value id = Fields.required(message, Tag.ORDER_ID);
+        int dash = 0;
+        while (dash < id.length() && id.charAt(dash) != '-') {
+            dash++;
+        }
+        return Long.parseLong(id, dash + 1, id.length(), 10);
+    }
+
+    private static <E extends Enum<E>> E constant(Message message, int tag, E[] constants) {
+        Value name = Fields.required(message, tag);
+        for (E constant : constants) {
+            if (name.contentEquals(constant.name())) {
+                return constant;
+            }
+        }
+        throw new IllegalStateException("tag " + tag + " has an unknown value in " + message);
     }
 
     /** An ack waits here for its last fill, which says how the order ended up. */
@@ -87,7 +105,7 @@ final class ReportReader {
         private final List<FillReport> fills = new ArrayList<>();
         private int awaited;
 
-        void onAck(FIXMessage message, Instrument instrument, long number) {
+        void onAck(Message message, Instrument instrument, long number) {
             boolean refusal = MsgType.of(message) == MsgType.CANCEL_REJECT;
             ack.position = Fields.number(message, Tag.POSITION);
             ack.reportNumber = number;
@@ -97,8 +115,8 @@ final class ReportReader {
             ack.timeMicros = Fields.number(message, Tag.TIME_MICROS);
             ack.account = (int) Fields.number(message, Tag.ACCOUNT);
             ack.instrument = instrument.id();
-            ack.kind = ActionKind.valueOf(text(message, Tag.ACTION_KIND));
-            ack.outcome = Outcome.valueOf(text(message, Tag.OUTCOME));
+            ack.kind = constant(message, Tag.ACTION_KIND, KINDS);
+            ack.outcome = constant(message, Tag.OUTCOME, OUTCOMES);
             Fields.readId(message, Tag.CL_ORD_ID, ack.clientId);
             ack.cancelCause = CancelCause.NONE;
             if (Fields.has(message, Tag.CANCEL_CAUSE)) {
@@ -123,7 +141,7 @@ final class ReportReader {
             }
         }
 
-        void onFill(FIXMessage message, Instrument instrument, long number) {
+        void onFill(Message message, Instrument instrument, long number) {
             var fill = new FillReport();
             fill.position = Fields.number(message, Tag.POSITION);
             fill.reportNumber = number;
@@ -152,7 +170,7 @@ final class ReportReader {
             }
         }
 
-        private void takeQuantities(FIXMessage message, Instrument instrument) {
+        private void takeQuantities(Message message, Instrument instrument) {
             ack.openQuantity = ack.outcome == Outcome.RESTED ? steps(message, Tag.LEAVES_QTY, instrument.lot()) : 0;
             ack.filledQuantity = steps(message, Tag.CUM_QTY, instrument.lot());
         }
