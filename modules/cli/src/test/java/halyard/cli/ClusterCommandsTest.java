@@ -95,9 +95,14 @@ class ClusterCommandsTest {
         refused.failsWith("--accept-loss");
         assertThat(refused.out()).contains("lost for good");
         assertThat(status().at("/shards/0/primary").isNull()).isTrue();
+        fault("kill", "south-gateway-1");
+        Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--accept-loss")
+                .failsWith("add --stopped south-gateway-1");
+        Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--stopped", "south-engine")
+                .failsWith("not 'south-engine'");
         // An earlier override, which these disks know nothing of.
         Files.createFile(folder.resolve("eras/shard-0-era-2"));
-        assertThat(Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--accept-loss")
+        assertThat(Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--accept-loss", "--stopped", "south")
                         .succeeds())
                 .contains("in effect: era 3 has begun", "Keep west's folder");
         assertThat(Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west")
