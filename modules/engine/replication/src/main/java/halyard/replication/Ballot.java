@@ -47,6 +47,7 @@ final class Ballot {
         epoch = peer.said.epoch();
         cast = false;
         self.promise(epoch);
+        fillIn();
         if (self.waived != Standing.NO_SITE) {
             self.journal.state().setPromisedInOverride(epoch);
         }
@@ -82,12 +83,19 @@ final class Ballot {
         Journal journal = self.journal;
         if (self.promised() != epoch || (cast && rewrites != journal.rewrites())) {
             candidate = null;
-        } else if (!cast && journal.isDurable()) {
-            cast = true;
-            recovering = self.recovering;
-            rewrites = journal.rewrites();
-            end = journal.tip();
+        } else if (!cast) {
+            if (rewrites != journal.rewrites()) {
+                fillIn();
+            }
+            cast = journal.synced() >= end.offset() && journal.state().isDurable();
         }
+    }
+
+    /** Final batches may go on arriving for as long as a backlog lasts. The vote leaves them out, and so need not wait for them. */
+    private void fillIn() {
+        recovering = self.recovering;
+        rewrites = self.journal.rewrites();
+        end = self.journal.tip();
     }
 
     boolean isCastFor(Peer peer) {

@@ -59,6 +59,18 @@ final class PackedBacklogTest extends Scenario {
     }
 
     @Test
+    void southsVoteDoesNotWaitForBatchesThatCameAfterItsPromise() {
+        slowSyncs(south, 700 * MS);
+        loseNorthAsSouthReturns();
+        runUntilLogged(south, "promises epoch");
+        long endAtPromise = journal(south).end();
+
+        runUntilLogged(west, "leads epoch", 2 * SECOND);
+
+        assertThat(journal(south).end()).isGreaterThan(endAtPromise);
+    }
+
+    @Test
     void whileAcksDoNotWaitForSouthItTakesACheckpoint() {
         join(south, west);
 
