@@ -71,6 +71,7 @@ Behind a narrow link there, South lacked 410 KB and acks stopped for 1,284 ms. W
 - **Ending a detour when the journal holds all that the primary announced.** A backup without the epoch's start record drops the primary's batches, and can never join that stream again under load. It now goes by what the primary has sent. `DetourTest` holds that rule, since the simulator's small journal makes the primary run ahead first.
 - **That the primary would always get to its end.** It sends only what there is room for. So a backup that was over 32 MB behind, and lacked the start record, stayed on its detour though the link had mended. If West's disk hung then, acks stopped for as long as it did. Now the detour ends when the primary runs ahead.
 - **Taking a detour's checkpoint only from the other backup.** The same hung disk stopped acks that way too. The primary is now the second choice.
+- **A vote that waits for the voter's whole journal to be synced.** Parcels kept coming behind the promise, so with syncs of 700 ms the election took 4.2 s, and in one story over 5. We first eased that story. A vote now names the journal as it was at the promise, and takes 1.4 s there.
 - **One growth of the gap.** A cold process took the detour after one stall of its own. With two it still happens, in two of six runs with no slow link. It costs traffic, and ends by itself.
 - **Believing a slow link's statuses.** They were seconds old, and promised batches that North had dropped, so South waited for ever. A detour now takes a checkpoint too.
 - **The prototype's rule,** which compared the two peers' statuses. A slow link with a short queue delivers fresh statuses and few batches.
@@ -96,7 +97,6 @@ All sites share one fast disk, and only the hot shard was behind. If all four ar
 - **Dialling the lanes with the link.** They open about 55 ms after the election, and with them open West could also begin a trip before it. Dials overlap, so each lane would need several under way, and a healed link would bring dozens of handshakes at once.
 - **The time still grows with the backlog,** by about 55 ms a million entries here, since [a journal with a hole is no copy](bugs/known-27-standby-far-behind.md#a-journal-with-a-hole-built-and-not-kept). If West restarts, it offers only the journal since its checkpoint.
 - **A slow link still costs rejects,** 8 and 26% in two runs, since gateways' orders cross it too, beside batches that the primary goes on sending.
-- A vote waits until the voter's journal is synced. So if parcels reach a slow disk before its promise is stored, West leads only once the fill has ended.
 - When a detour ends with no batch on its way, the primary sends the dropped ones again only after 0.6 s.
 - West goes on keeping and packing journal for a site that an override left out, within the same limits, until that site returns.
 - A backup that knows that it needs a checkpoint asks the nearest peer, even over a slow link.

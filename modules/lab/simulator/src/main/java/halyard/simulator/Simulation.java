@@ -251,6 +251,11 @@ final class Simulation {
     /** With both other disks sound, the override may lose nothing, and the replica that it left out must stay out. */
     private void overrideAHalt() {
         Site lost = venue.anySite();
+        if (hasLongOutages()) { // So that it may hold pledges when it is left out.
+            world.network().isolate((lost.ordinal() + random.nextInt(1, Site.COUNT)) % Site.COUNT);
+            world.runFor(random.nextLong(SECOND, 2 * SECOND));
+            world.network().heal();
+        }
         world.network().isolate(lost.ordinal());
         List<SimulatedReplica> left =
                 venue.replicas.stream().filter(replica -> replica.site != lost).toList();
