@@ -102,7 +102,17 @@ class ClusterCommandsTest {
                 .failsWith("not 'south-engine'");
         // An earlier override, which these disks know nothing of.
         Files.createFile(folder.resolve("eras/shard-0-era-2"));
-        assertThat(Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--accept-loss", "--stopped", "south")
+        assertThat(Run.of(
+                                "resume",
+                                "--dir",
+                                folder,
+                                "--shard",
+                                0,
+                                "--without",
+                                "west",
+                                "--accept-loss",
+                                "--stopped",
+                                "south")
                         .succeeds())
                 .contains("in effect: era 3 has begun", "Keep west's folder");
         assertThat(Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west")

@@ -240,8 +240,9 @@ public final class TestVenue implements AutoCloseable {
 
     void resumeShard(int shard, String... options) {
         String file = folder.resolve("venue.toml").toString();
+        String stopped = "--stopped=south,west"; // These gateways have only a FIX port, and keep no pledges.
         String[] arguments = Stream.concat(
-                        Stream.of("--venue", file, "--shard", "" + shard, "--without", "NORTH", "--accept-loss"),
+                        Stream.of("--venue", file, "--shard", "" + shard, "--without=NORTH", "--accept-loss", stopped),
                         Stream.of(options))
                 .toArray(String[]::new);
         for (int tries = 0; new CommandLine(new ResumeCommand()).execute(arguments) != 0; tries++) {

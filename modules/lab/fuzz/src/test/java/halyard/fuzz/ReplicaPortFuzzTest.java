@@ -122,6 +122,8 @@ class ReplicaPortFuzzTest {
                 Frames.encode(frame -> new ResumeEncoder()
                         .wrapAndApplyHeader(frame, 0, header)
                         .missingSite((short) 2)
+                        .gateways("north-1 north-2")
+                        .stoppedGateways("north-2")
                         .limit()),
                 Frames.encode(frame -> new CopyHistoryEncoder()
                         .wrapAndApplyHeader(frame, 0, header)
