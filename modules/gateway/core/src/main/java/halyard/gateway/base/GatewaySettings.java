@@ -55,6 +55,16 @@ public record GatewaySettings(
                 DEFAULT.queries);
     }
 
+    /** A core that has missed more of a shard's entries is of no use to orders until it has read or skipped them. */
+    public long smallGap() {
+        return pendingAttempts / 4;
+    }
+
+    /** Reading more missed entries would cost a core's sessions more time than logging on again. */
+    public long largeGap() {
+        return 4L * pendingAttempts;
+    }
+
     public GatewaySettings withCredit(int attempts) {
         return new GatewaySettings(
                 pendingAttempts,

@@ -6,6 +6,7 @@ import halyard.gateway.base.ByShard;
 import halyard.gateway.base.Chores;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.CoreLimits;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.base.GatewaySettings;
 import halyard.gateway.base.SharedLimits;
@@ -24,6 +25,8 @@ import halyard.gateway.reports.HeldStarts;
 import halyard.gateway.reports.Rewind;
 import halyard.gateway.reports.ShardReports;
 import halyard.gateway.uplink.CoreLinks;
+import halyard.gateway.uplink.ReplicaLink;
+import halyard.gateway.uplink.Replicas;
 import halyard.gateway.uplink.Uplink;
 import halyard.orders.Definitions;
 import halyard.orders.DirectoryMark;
@@ -37,6 +40,7 @@ import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -213,9 +217,10 @@ public final class GatewayCore implements Duty {
         return context.loop().wallMicros();
     }
 
-    /** Whether this gateway can send to the shard's primary. */
+    /** Whether this gateway can send to the shard's primary, and has missed too little to hold up the acks. */
     public boolean canReach(int shard) {
-        return shards[shard].replicas.primary() != null;
+        Replicas replicas = shards[shard].replicas;
+        return replicas.primary() != null && replicas.missedEntries() <= context.settings().smallGap();
     }
 
     /** Why a shard's primary is not answering, as far as this gateway can tell. */
@@ -309,6 +314,8 @@ public final class GatewayCore implements Duty {
             startAfresh(shards[index], "an operator resumed");
         } else if (shards[index].replicas.mayHaveBeenMisled()) {
             startAfresh(shards[index], "a replica raised an alarm for");
+        } else if (hasMissedTooMuch(shards[index].replicas)) {
+            skipAhead(shards[index]);
         }
         return shards[index].work();
     }
@@ -370,6 +377,30 @@ public final class GatewayCore implements Duty {
         String reason = cause + " shard " + outdated.index + "; log on again with the cursors";
         sessions.forEach(session -> session.end(EndCause.OUTDATED, reason));
         replace(outdated);
+        directory.onNews();
+    }
+
+    /** Sessions are ended for it only after an absence in which all their attempts have had an answer. */
+    private boolean hasMissedTooMuch(Replicas replicas) {
+        return sessions.count() == 0
+                ? replicas.missedEntries() > context.settings().smallGap()
+                : replicas.missedEntries() > context.settings().largeGap() && replicas.absenceNs() > Deadline.ANSWER_NS;
+    }
+
+    /**
+     * Goes on from where the primary is, as a gateway that has just started would. Or else the replica's matcher would have to
+     * decode the whole gap once for each core of its site, and no order could be acked meanwhile.
+     */
+    private void skipAhead(Shard behind) {
+        ReplicaLink primary = Objects.requireNonNull(behind.replicas.primary());
+        if (context.isFirst() || sessions.count() > 0) {
+            behind.log("skips the " + behind.replicas.missedEntries() + " entries that it has missed");
+        }
+        String reason = "the gateway has long been out of touch with shard " + behind.index + "; log on again with the cursors";
+        sessions.forEach(session -> session.end(EndCause.UNAVAILABLE, reason));
+        replace(behind);
+        shards[behind.index].reports.start(primary.position, primary.historyOffset);
+        shards[behind.index].replicas.rememberSourcesOf(behind.replicas);
         directory.onNews();
     }
 

@@ -45,6 +45,8 @@ public final class Replicas {
     /** Where the primary was when it last came into reach. */
     private long rejoinedAt;
 
+    private long absenceNs;
+
     public Replicas(CoreLinks core, int shard, EventFilter eventFilter, ReplicaListener listener) {
         Context context = core.context;
         this.core = core;
@@ -124,6 +126,16 @@ public final class Replicas {
         return primary != null && source != null && Math.min(source.position, listener.streamPosition()) >= rejoinedAt;
     }
 
+    /** The entries from before the primary came into reach that the stream has yet to show. */
+    public long missedEntries() {
+        return primary == null ? 0 : Math.max(0, rejoinedAt - listener.streamPosition());
+    }
+
+    /** For how long there had been no primary in reach when the last one came. */
+    public long absenceNs() {
+        return absenceNs;
+    }
+
     /** Returns how long it can wait. */
     public long work() {
         reviewRest();
@@ -178,6 +190,11 @@ public final class Replicas {
             }
         }
         return false;
+    }
+
+    /** What was made of the earlier stream, such as candles, outlives it. */
+    public void rememberSourcesOf(Replicas earlier) {
+        followed.addAll(earlier.followed);
     }
 
     public boolean allServe() {
@@ -301,6 +318,7 @@ public final class Replicas {
             log(best == null ? "no primary in reach" : "sending to " + best.site + " in epoch " + best.epoch);
             rejoinedAt = best == null ? rejoinedAt : best.position;
             if (best != null) {
+                absenceNs = latestPrimaryNs == Long.MIN_VALUE ? 0 : clock.since(latestPrimaryNs);
                 best.requests.renewCredit();
             } else {
                 core.credit.giveBack(shard);
