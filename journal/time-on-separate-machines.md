@@ -119,3 +119,18 @@ Latencies are North's and South's together, and the limit is from the worse of t
 The other shards had 240,000 each, and their engines were half idle. So more machines can't help: 1.3 million a second in bursts needs a sequencer of about 0.5 µs an action.
 
 **A wrong guess:** that credit was the bound, as it had been for 0.3.0. With four times as much, the sequencer was 84 to 93% busy and sequenced only 220,000 to 290,000 a second. That run had no profile.
+
+## Skipping what a gateway missed
+
+| option | verdict |
+| --- | --- |
+| Have the replica decode a gap once for all links. | Their offsets differ, and the hot matcher would still do it beside its own work. |
+| Move a stream ahead under its sessions, and serve them as late readers. | No client would be closed. But successions, trips and attempts in doubt all rely on a stream without a gap. |
+| **Begin the shard anew at the primary's position,** as after an alarm. | Chosen, since that state is a new gateway's. It closes the core's sessions, so with any it waits for a gap of a million. |
+
+A core that still reads a shorter gap calls the shard out of reach, so clients don't come home to it.
+
+We first went by the gap alone, and `StreamFaultsTest` failed: a link that is reset under a gateway that lags must not cost its sessions. Now the primary must also have been away for 1.5 s.
+Twelve of the simulator's seeds never missed enough to skip. With both limits lowered to 8 entries, 120 seeds skipped 836 times, 73 of them with sessions, and passed.
+
+One more question needs the nine machines: does North's return now cost its clients nothing? The same build runs with and without the skip, on the same hosts.

@@ -220,7 +220,8 @@ public final class GatewayCore implements Duty {
     /** Whether this gateway can send to the shard's primary, and has missed too little to hold up the acks. */
     public boolean canReach(int shard) {
         Replicas replicas = shards[shard].replicas;
-        return replicas.primary() != null && replicas.missedEntries() <= context.settings().smallGap();
+        return replicas.primary() != null
+                && replicas.missedEntries() <= context.settings().smallGap();
     }
 
     /** Why a shard's primary is not answering, as far as this gateway can tell. */
@@ -396,7 +397,8 @@ public final class GatewayCore implements Duty {
         if (context.isFirst() || sessions.count() > 0) {
             behind.log("skips the " + behind.replicas.missedEntries() + " entries that it has missed");
         }
-        String reason = "the gateway has long been out of touch with shard " + behind.index + "; log on again with the cursors";
+        String reason =
+                "the gateway has long been out of touch with shard " + behind.index + "; log on again with the cursors";
         sessions.forEach(session -> session.end(EndCause.UNAVAILABLE, reason));
         replace(behind);
         shards[behind.index].reports.start(primary.position, primary.historyOffset);
