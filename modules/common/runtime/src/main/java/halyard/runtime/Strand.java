@@ -15,16 +15,12 @@ final class Strand implements Link {
 
     private final Trunks trunks;
     private final int maxFrameLength;
-    private final Runnable onTurnedAway;
     private @Nullable LinkHandler handler;
     private @Nullable Trunk trunk;
     private int number;
     private boolean ended;
-    private boolean hasHeard;
 
-    /** @param onTurnedAway hears if the other end closes it without a word */
-    Strand(Trunks trunks, int listener, int maxFrameLength, @Nullable LinkHandler handler, Runnable onTurnedAway) {
-        this.onTurnedAway = onTurnedAway;
+    Strand(Trunks trunks, int listener, int maxFrameLength, @Nullable LinkHandler handler) {
         this.trunks = trunks;
         this.listener = listener;
         this.maxFrameLength = maxFrameLength;
@@ -48,20 +44,12 @@ final class Strand implements Link {
     }
 
     void deliver(DirectBuffer frame) {
-        hasHeard = true;
         if (frame.capacity() > maxFrameLength) {
             handler().onOversizedFrame(this, frame.capacity());
             close();
         } else {
             handler().onFrame(this, frame, frame.capacity());
         }
-    }
-
-    void onClosedByPeer() {
-        if (!hasHeard) {
-            onTurnedAway.run();
-        }
-        onEnded();
     }
 
     /** The other end has closed it, or the trunk has gone. */

@@ -157,7 +157,7 @@ final class Trunk implements LinkHandler {
             Strand strand = strands.remove(frame.getInt(Integer.BYTES));
             closeIfEmpty();
             if (strand != null) {
-                strand.onClosedByPeer();
+                strand.onEnded();
             }
         } else if (!wasDialled && opensStrand(frame) && frame.getInt(Integer.BYTES) > lastNumber) {
             lastNumber = frame.getInt(Integer.BYTES);
@@ -179,7 +179,7 @@ final class Trunk implements LinkHandler {
         if (listener == null) {
             close(number);
         } else {
-            var strand = new Strand(trunks, wanted, listener.maxFrameLength(), null, () -> {});
+            var strand = new Strand(trunks, wanted, listener.maxFrameLength(), null);
             strands.put(number, strand);
             strand.onAccepted(this, number, listener.acceptor());
         }

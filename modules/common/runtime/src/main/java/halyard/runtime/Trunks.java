@@ -3,10 +3,8 @@ package halyard.runtime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +28,6 @@ public final class Trunks implements ForwardingLoop {
     private final long dialGapNs;
     private final Map<Integer, Listener> listeners = new HashMap<>();
     private final Map<Destination, TrunkDialler> diallers = new HashMap<>();
-
-    /** The next link to each is dialled at its own address, since another release may share its threads out otherwise. */
-    private final Set<Address> turnedAway = new HashSet<>();
-
     private final List<TrunkDialler> busyDiallers = new ArrayList<>();
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
     private final ArrayDeque<Trunk> unflushed = new ArrayDeque<>();
@@ -61,19 +55,14 @@ public final class Trunks implements ForwardingLoop {
         if (way == null) {
             return loop.connect(address, maxFrameLength, handler);
         }
-        Address dialled = turnedAway.remove(address) ? address : way.trunk;
         TrunkDialler dialler = diallers.computeIfAbsent(
-                new Destination(dialled, maxFrameLength),
-                absent -> new TrunkDialler(this, dialled, maxFrameLength, timeoutNs, dialGapNs));
+                new Destination(way.trunk, maxFrameLength),
+                absent -> new TrunkDialler(this, way.trunk, maxFrameLength, timeoutNs, dialGapNs));
         if (!busyDiallers.contains(dialler)) {
             busyDiallers.add(dialler);
         }
         loop.wake();
-        return dialler.add(new Strand(this, way.listener, maxFrameLength, handler, () -> {
-            if (!dialled.equals(address)) {
-                turnedAway.add(address);
-            }
-        }));
+        return dialler.add(new Strand(this, way.listener, maxFrameLength, handler));
     }
 
     /** Takes plain links and trunks at the address, and the strands that name the number in any of the trunks. */

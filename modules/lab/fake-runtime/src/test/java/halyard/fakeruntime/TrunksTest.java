@@ -193,20 +193,6 @@ class TrunksTest {
     }
 
     @Test
-    void aStrandThatItsTrunkTurnsAwayIsNextDialledAtItsOwnAddress() {
-        start(world.newLoop("other thread", 0)).listenAs(2, address(2), MAX_FRAME, link -> {
-            accepted.add(new End(link, 2));
-            return accepted.get(accepted.size() - 1);
-        });
-        assertThat(connect(2).heard).containsExactly("open", "closed");
-
-        connect(2).send("again");
-        settle();
-
-        assertThat(heardFrom("again").listener).isEqualTo(2);
-    }
-
-    @Test
     void anOversizedFrameEndsOnlyItsStrand() {
         End bystander = connect(0);
         End sender = connect(1);
