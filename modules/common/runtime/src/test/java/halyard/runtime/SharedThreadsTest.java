@@ -61,21 +61,9 @@ class SharedThreadsTest {
     @Test
     void aLoopThatKeepsMovingSeesAllThatItDidInOrder() throws InterruptedException {
         try (var owner = new TestLoop(Transport.best(), 0)) {
-            var threads = new ArrayList<Loop>();
             var roaming = new CompletableFuture<RoamingLoop>();
             var relay = new Relay(owner);
-            owner.loop.start(loop -> {
-                for (int i = 0; i < 3; i++) {
-                    threads.add(loop.spawn("thread-" + i, thread -> nowNs -> {
-                        RoamingLoop guest = roaming.getNow(null);
-                        if (guest != null && guest.isDue(nowNs) && guest.beginTurn(thread)) {
-                            guest.finishTurn(nowNs, 0);
-                        }
-                        return Long.MAX_VALUE;
-                    }));
-                }
-                return TestLoop.IDLE;
-            });
+            List<Loop> threads = startThreads(owner, roaming, () -> {});
             roaming.complete(new RoamingLoop(threads.get(0), own -> relay.start(own.worker("helper"))));
             threads.get(0).wake();
 
@@ -87,6 +75,55 @@ class SharedThreadsTest {
 
             owner.expect("in order");
         }
+    }
+
+    @Test
+    void aLoopThatIsMovedAndWokenAmidATurnTakesTheNextOnItsNewThread() throws InterruptedException {
+        var endOfTurn = new CompletableFuture<Boolean>();
+        try (var owner = new TestLoop(Transport.best(), 0)) {
+            var roaming = new CompletableFuture<RoamingLoop>();
+            var turnedAway = new CompletableFuture<Boolean>();
+            List<Loop> threads = startThreads(owner, roaming, () -> turnedAway.complete(true));
+            roaming.complete(new RoamingLoop(threads.get(0), own -> nowNs -> {
+                owner.report(Thread.currentThread().getName());
+                endOfTurn.join();
+                return Long.MAX_VALUE;
+            }));
+            try {
+                threads.get(0).wake();
+                owner.expect("thread-0");
+
+                roaming.join().wake();
+                roaming.join().sendTo(threads.get(1));
+                turnedAway.orTimeout(20, TimeUnit.SECONDS).join();
+            } finally {
+                endOfTurn.complete(true);
+            }
+
+            owner.expect("thread-1");
+        }
+    }
+
+    /** Three that do nothing but take a loop's turns. */
+    private static List<Loop> startThreads(TestLoop owner, CompletableFuture<RoamingLoop> roaming, Runnable onTurnedAway) {
+        var threads = new ArrayList<Loop>();
+        owner.loop.start(loop -> {
+            for (int i = 0; i < 3; i++) {
+                threads.add(loop.spawn("thread-" + i, thread -> nowNs -> {
+                    RoamingLoop guest = roaming.getNow(null);
+                    if (guest != null && guest.host().equals(thread) && guest.isDue(nowNs)) {
+                        if (guest.beginTurn(thread)) {
+                            guest.finishTurn(nowNs, 0);
+                        } else {
+                            onTurnedAway.run();
+                        }
+                    }
+                    return Long.MAX_VALUE;
+                }));
+            }
+            return TestLoop.IDLE;
+        });
+        return threads;
     }
 
     private static Thread threadOf(Mailbox mailbox) {
