@@ -54,6 +54,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [machines](machines.md) | The event filter, what separate machines showed, and what bounds the largest venue. |
 | [time-on-separate-machines](time-on-separate-machines.md) | Where an ack's time goes on separate machines, and what gives first as the load grows. |
 | [order-path](order-path.md) | A sequencer and a matcher, cheap repeats, and what bounds the path now. |
+| [many-shards](many-shards.md) | Matchers that share threads and follow the heat, and what a shard still costs. |
 | [crews](crews.md) | Shards that share a thread and their connections, and what is left of the tail. |
 | [engine-cost](engine-cost.md) | What an action costs the sequencer and the matcher, an order's 256 bytes, and large uncrosses. |
 | [plain-matcher](plain-matcher.md) | The cache misses that rare features cost plain orders, and a repeat in one pass. |

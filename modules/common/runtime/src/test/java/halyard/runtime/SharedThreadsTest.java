@@ -105,7 +105,8 @@ class SharedThreadsTest {
     }
 
     /** Three that do nothing but take a loop's turns. */
-    private static List<Loop> startThreads(TestLoop owner, CompletableFuture<RoamingLoop> roaming, Runnable onTurnedAway) {
+    private static List<Loop> startThreads(
+            TestLoop owner, CompletableFuture<RoamingLoop> roaming, Runnable onTurnedAway) {
         var threads = new ArrayList<Loop>();
         owner.loop.start(loop -> {
             for (int i = 0; i < 3; i++) {
