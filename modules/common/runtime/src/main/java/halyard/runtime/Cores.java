@@ -68,6 +68,7 @@ public final class Cores {
             var core = new BitSet();
             core.set(diskCore);
             Scheduler.confine(THIS_THREAD, core);
+            Scheduler.outrankOthers(); // To other programs that core looks idle, and this thread can't leave it.
         }
     }
 

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
 
-/** The requests to Linux's scheduler that the JDK lacks. None needs a privilege, and one that fails costs only speed. */
+/** The requests to Linux's scheduler that the JDK lacks. One that fails costs only speed. */
 final class Scheduler {
     private static final int ATTRIBUTES_LENGTH = 48;
     private static final int POLICY_AT = 4;
@@ -15,6 +15,8 @@ final class Scheduler {
     private static final long NOT_INHERITED = 1;
     private static final long SHORTEST_SLICE_NS = 100_000;
     private static final long THIS_THREAD = 0;
+    private static final int BY_THREAD = 0;
+    private static final int LEAST_NICE = -20;
 
     private Scheduler() {}
 
@@ -32,6 +34,11 @@ final class Scheduler {
             attributes.putLong(FLAGS_AT, NOT_INHERITED).putLong(SLICE_AT, SHORTEST_SLICE_NS);
             call("syscall", set, THIS_THREAD, attributes.array(), 0L);
         }
+    }
+
+    /** Has this thread go ahead of any ordinary one on its core, if the process may raise priorities. */
+    static void outrankOthers() {
+        call("setpriority", BY_THREAD, THIS_THREAD, LEAST_NICE);
     }
 
     static boolean confine(int thread, BitSet cores) {
