@@ -4,14 +4,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link FileDisk}. Reads need no alignment. */
 final class ChannelFile implements DiskFile {
     private static final int WRITE_ONLY_AND_NOT_INHERITED = 0x80001;
-    /** Linux ends a sleep about this much later than it was asked to. */
-    private static final long TIMER_SLACK_NS = 50_000;
 
     private final Path path;
     private final FileChannel cached;
@@ -19,7 +16,7 @@ final class ChannelFile implements DiskFile {
 
     private final boolean durable;
     private final Trickle trickle;
-    private volatile long pacedNs = System.nanoTime();
+    private final WriteGap gap = new WriteGap();
 
     ChannelFile(Path path, FileChannel cached, @Nullable FileChannel writeThrough, boolean durable) {
         this.durable = durable;
@@ -66,7 +63,7 @@ final class ChannelFile implements DiskFile {
                 requireAligned(position, from);
                 writeAll(writeThrough, position, from);
             } else if (durable) {
-                writeInPieces(position, from);
+                trickle.write(from, (piece, written) -> cached.write(piece, position + written));
             } else {
                 writeAll(cached, position, from);
             }
@@ -77,21 +74,7 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void pace(long gapNs) {
-        long wakeNs = pacedNs + gapNs - TIMER_SLACK_NS;
-        long nowNs = System.nanoTime();
-        for (; nowNs < wakeNs; nowNs = System.nanoTime()) {
-            LockSupport.parkNanos(wakeNs - nowNs);
-        }
-        pacedNs = nowNs;
-    }
-
-    private void writeInPieces(long position, ByteBuffer from) throws IOException {
-        int end = from.limit();
-        for (long next = position; from.position() < end; next += Trickle.PIECE_BYTES) {
-            int length = Math.min(Trickle.PIECE_BYTES, end - from.position());
-            writeAll(cached, next, from.limit(from.position() + length));
-            trickle.onWritten(length);
-        }
+        gap.await(gapNs);
     }
 
     private static void writeAll(FileChannel channel, long position, ByteBuffer from) throws IOException {

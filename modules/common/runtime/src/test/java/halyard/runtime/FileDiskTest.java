@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,24 @@ class FileDiskTest {
 
             assertThat(System.nanoTime() - startNs).isGreaterThan(29_000_000);
         }
+    }
+
+    @Test
+    void aWriteOfManyPiecesLandsWhole(@TempDir Path folder) throws IOException {
+        byte[] bytes = new byte[700_001];
+        new Random(1).nextBytes(bytes);
+        Files.write(folder.resolve("streamed"), new byte[800_000]);
+
+        try (DiskFile file = new FileDisk(folder).open("placed");
+                var stream = new TrickledOutput(folder.resolve("streamed"))) {
+            file.write(9, ByteBuffer.wrap(bytes, 9, bytes.length - 9));
+            file.write(0, ByteBuffer.wrap(bytes, 0, 9));
+            stream.write(bytes[0]);
+            stream.write(bytes, 1, bytes.length - 1);
+        }
+
+        assertThat(folder.resolve("placed")).hasBinaryContent(bytes);
+        assertThat(folder.resolve("streamed")).hasBinaryContent(bytes);
     }
 
     @Test

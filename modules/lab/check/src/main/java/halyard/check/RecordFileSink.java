@@ -1,12 +1,11 @@
 package halyard.check;
 
+import halyard.runtime.TrickledOutput;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import net.jpountz.lz4.LZ4Compressor;
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Compresses and writes blocks on a thread of its own. Recorders wait only if the disk falls 128 MB behind. */
 final class RecordFileSink implements BlockSink {
     private static final int MAX_WAITING_BLOCKS = 1024;
-    /** Left to itself the kernel writes dirty pages in bursts, which stall the syncs of journals on the same disk. */
-    private static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
     private record Block(int lane, ExpandableArrayBuffer bytes, int length) {}
 
@@ -26,15 +23,13 @@ final class RecordFileSink implements BlockSink {
     private final BlockingQueue<ExpandableArrayBuffer> spare = new ArrayBlockingQueue<>(MAX_WAITING_BLOCKS);
     private final LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
     private final Thread thread = new Thread(this::writeUntilEnd, "record-writer");
-    private final FileChannel file;
+    private final TrickledOutput file;
     private ByteBuffer packed = ByteBuffer.allocate(0);
     private long fileLength;
-    private long syncedLength;
     private @Nullable IOException failure;
 
     RecordFileSink(Path path) throws IOException {
-        file = FileChannel.open(
-                path, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
+        file = new TrickledOutput(path);
         thread.setDaemon(true);
         thread.start();
     }
@@ -98,18 +93,13 @@ final class RecordFileSink implements BlockSink {
             }
             append(packed.putInt(
                     RecordFormat.CHECKSUM, RecordFormat.checksum(packed.array(), packed.limit(), fileLength)));
-            if (fileLength - syncedLength >= SYNC_INTERVAL_BYTES) {
-                file.force(false);
-                syncedLength = fileLength;
-            }
         } catch (IOException e) {
             failure = e;
         }
     }
 
     private void append(ByteBuffer bytes) throws IOException {
-        while (bytes.hasRemaining()) {
-            fileLength += file.write(bytes);
-        }
+        file.write(bytes.array(), bytes.position(), bytes.remaining());
+        fileLength += bytes.remaining();
     }
 }

@@ -4,11 +4,11 @@ import halyard.gateway.reports.Cursor;
 import halyard.orders.CallKind;
 import halyard.orders.Side;
 import halyard.orders.TradeId;
+import halyard.runtime.TrickledOutput;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +58,7 @@ public record TradeFile(Path path, long venueId) {
         Path draft = path.resolveSibling(path.getFileName() + ".new");
         Files.createDirectories(path.toAbsolutePath().getParent());
         var checksum = new CRC32C();
-        try (var file = new FileOutputStream(draft.toFile());
+        try (var file = new TrickledOutput(draft);
                 var out = new DataOutputStream(new BufferedOutputStream(new CheckedOutputStream(file, checksum)))) {
             writeLongs(out, FORMAT, venueId);
             out.writeInt(shards.size());
@@ -68,7 +68,7 @@ public record TradeFile(Path path, long venueId) {
             out.flush();
             out.writeLong(checksum.getValue());
             out.flush();
-            file.getFD().sync();
+            file.sync();
         }
         return Files.size(Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE));
     }
