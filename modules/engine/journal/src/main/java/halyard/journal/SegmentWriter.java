@@ -120,7 +120,7 @@ final class SegmentWriter {
             if (stagedState) {
                 state.write();
             }
-            if (stagedFile != null && (Knob.now() & 4) == 0) {
+            if (stagedFile != null) {
                 stagedFile.write(stagedPosition, staged);
             }
         } catch (UncheckedIOException e) {
