@@ -80,6 +80,7 @@ Behind a narrow link there, South lacked 410 KB and acks stopped for 1,284 ms. W
 
 One run of the first version ended with 10,550 actions unanswered for 30 s, after North had returned and got its shards back. `check` found nothing wrong in its sample, and its logs were not kept.
 Two backups that each took the detour by the other could have done that, and now can't, but that cause is a guess. It did not recur in four later runs of that size.
+Nor in three more returns at 400,000/s, two at 2 million entries behind and one at 10: fewer than that were later waiting. Those runs were cut off before their scorecards and checks, since each kill and return takes 40 s at 2 million and 80 s at 10. One log gave 1,115 ms at 10 million.
 The two stalls above were found by reading for other causes. Both need a feeder that is stuck, so they don't explain it either.
 
 We also played that story in the simulator, with the journal's sizes cut to 1/512 and to 1/128, and South eleven memories behind. The seeds varied North's time away, the windows, and a slow or narrowly linked return. In 36 seeds at each size every action was answered, and the check passed. Few of them took a detour.

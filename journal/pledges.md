@@ -131,7 +131,8 @@ But in these draws every site comes back. If North dies for good as South return
 | from caught up to trading, ms | 93 | 65 | 103 | 47 | 58 |
 | without acks, with the start of the JVM, s | 7.5 | 5.9 | 7.3 | 6.1 | 5.4 |
 
-At 5,000 a second the first row was 33 to 84 ms. Three runs at 400,000 were cut off after 220 s, with their output lost, so there is no figure for the peak.
+At 5,000 a second the first row was 33 to 84 ms. Three runs at 400,000 were cut off after 220 s, which is too short: the default is ten restarts.
+A fourth, with five, was cut off after 170 s. It took about 35 s to start, 10 to 15 s for each of the first three restarts, and about 70 s of full trading to make and restore the backup. Trading resumed after the first four, and the fifth had just begun. So the peak still has no figure for the first row, and no check.
 With the calls to `Pledges` taken out as the baseline, one run of `halyard costs` on a busy machine gave 0.98 for the sequencer, 1.09 for the standby and 1.03 for a lone action.
 
 ## What remains
@@ -141,4 +142,5 @@ With the calls to `Pledges` taken out as the baseline, one run of `halyard costs
 - A restart that takes the keeper too halts. So does one of Z's process while R is down, or of R while Z still lacks its older events.
 - If Z is lost and A returns, the shard halts where it used to go on in two cases: R's process and its keeper have both restarted, or the keeper went down within a second of Z and stays down. Any engine in Z's seat ends that, but a new tenant only once R reaches its site's gateways.
 - A former holder and its keeper can lose acks if an operator has put both out and [both run on](bugs/outdated-keeper-seals-a-pledge.md#what-no-design-can-end).
+- While a restarted replica waits for its seal, a note can briefly say `halted` and advise `resume`.
 - A healed replica has forgotten A's life, so it can't confirm A's witness. If A's process has restarted too, A needs Z.

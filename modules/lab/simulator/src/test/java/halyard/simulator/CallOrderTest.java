@@ -121,7 +121,8 @@ class CallOrderTest extends Scenario {
         restartWith(south, disk -> disk.restore(old));
         west.startIfDown();
         world.runFor(SECOND);
-        assertThat(Operator.resume(venue, south, Site.NORTH, venue.gateway(Site.SOUTH))).isEmpty();
+        assertThat(Operator.resume(venue, south, Site.NORTH, venue.gateway(Site.SOUTH)))
+                .isEmpty();
         assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
         runUntil("the ack", 5 * SECOND, () -> program.answerTo(cutOff) != null);
         restartWith(north, FakeDisk::wipe);
