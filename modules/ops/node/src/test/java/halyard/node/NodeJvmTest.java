@@ -51,9 +51,25 @@ class NodeJvmTest {
         long gb = 1L << 30;
         var heap = new MemoryUsage(0, 0, 2 * gb, 8 * gb);
 
-        assertThat(HeapTarget.bytes(gb / 4, heap)).isEqualTo(3 * gb / 2);
-        assertThat(HeapTarget.bytes(2 * gb, heap)).isEqualTo(4 * gb);
-        assertThat(HeapTarget.bytes(6 * gb, heap)).isEqualTo(8 * gb);
+        assertThat(new HeapTarget().bytes(gb / 4, heap)).isEqualTo(3 * gb / 2);
+        assertThat(new HeapTarget().bytes(2 * gb, heap)).isEqualTo(4 * gb);
+        assertThat(new HeapTarget().bytes(6 * gb, heap)).isEqualTo(8 * gb);
+    }
+
+    @Test
+    void aHeapThatIsCollectedWithoutRestGetsUpToAGigabyteMore() {
+        long gb = 1L << 30;
+        var heap = new MemoryUsage(0, 0, gb, 8 * gb);
+        var target = new HeapTarget();
+
+        target.onCycleForRoom(0, 100);
+        target.onCycleForRoom(5000, 5100);
+        assertThat(target.bytes(gb / 2, heap)).isEqualTo(gb);
+
+        for (long startMs = 5200; startMs < 9000; startMs += 200) {
+            target.onCycleForRoom(startMs, startMs + 100);
+        }
+        assertThat(target.bytes(gb / 2, heap)).isEqualTo(2 * gb);
     }
 
     @Test

@@ -47,15 +47,19 @@ public record Candle(
         var joined = new ArrayList<Candle>(2);
         for (Candle candle : candles) {
             int last = joined.size() - 1;
-            // A stamp may run a little backwards at a takeover. Its trade then counts where the one before it did.
-            long afterLastMicros = last < 0 ? Long.MAX_VALUE : candle.startMicros - joined.get(last).startMicros;
-            if (afterLastMicros >= -MAX_SETBACK_MICROS && afterLastMicros < lengthMicros) {
+            if (last >= 0 && joined.get(last).takesIn(candle, lengthMicros)) {
                 joined.set(last, joined.get(last).followedBy(candle));
             } else {
                 joined.add(candle.startingAt(candle.startMicros - Math.floorMod(candle.startMicros, lengthMicros)));
             }
         }
         return joined;
+    }
+
+    /** A stamp may run a little backwards at a takeover. Its trade then counts where the one before it did. */
+    boolean takesIn(Candle next, long lengthMicros) {
+        long afterMicros = next.startMicros - startMicros;
+        return afterMicros >= -MAX_SETBACK_MICROS && afterMicros < lengthMicros;
     }
 
     /** Until then, nobody may be shown its prices. */

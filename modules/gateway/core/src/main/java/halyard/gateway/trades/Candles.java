@@ -53,11 +53,11 @@ public record Candles(
 
     Candles withTrade(TapeEntry trade, int maxMinutes) {
         Candle own = Candle.of(trade);
-        List<Candle> minutes = Candle.join(minute == null ? List.of(own) : List.of(minute, own), Candle.MINUTE_MICROS);
-        Candle latest = minutes.get(minutes.size() - 1);
-        if (minutes.size() == 1 && day != null && day.isOfSameDay(latest)) {
-            return new Candles(retired, earlierMinutes, latest, day.followedBy(own), areMinutesPriced, busted);
+        if (minute != null && day != null && minute.takesIn(own, Candle.MINUTE_MICROS) && day.isOfSameDay(minute)) {
+            return new Candles(
+                    retired, earlierMinutes, minute.followedBy(own), day.followedBy(own), areMinutesPriced, busted);
         }
+        List<Candle> minutes = Candle.join(minute == null ? List.of(own) : List.of(minute, own), Candle.MINUTE_MICROS);
         var kept = new ArrayList<>(earlierMinutes);
         kept.addAll(minutes);
         Candle older = retired;

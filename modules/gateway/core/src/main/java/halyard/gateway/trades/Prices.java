@@ -16,6 +16,9 @@ public record Prices(long open, long high, long low, long close) {
         if (open == 0 || next.open == 0) {
             return open == 0 ? next : this;
         }
+        if (next.close == close && next.high <= high && next.low >= low) {
+            return this; // So are most trades, and each is added to two candles.
+        }
         return new Prices(open, Math.max(high, next.high), Math.min(low, next.low), next.close);
     }
 }
