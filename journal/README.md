@@ -60,6 +60,9 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [plain-matcher](plain-matcher.md) | The cache misses that rare features cost plain orders, and a repeat in one pass. |
 | [hot-shard](hot-shard.md) | Why the hot matcher and sequencer slowed in an overload, and what is left at 1.2 million a second. |
 | [idle-cores](idle-cores.md) | A thread for feeds, where background work runs and writes, and what the machine allows. |
+| [where-the-time-goes](where-the-time-goes.md) | The main job on one machine, phase by phase beside the limit, and the loads that it handles worst. |
+| [idle-loops](idle-loops.md) | Idle threads that delayed acks, plans of cores, and polling. |
+| [heap-growth](heap-growth.md) | Stalls from heaps that grew in a spike. |
 | [heartbeats](heartbeats.md) | Idle sessions, the listing at a logon, and clients that all move at once. |
 | [worker-pools](worker-pools.md) | A listener and workers for each protocol, and limits that don't grow with them. |
 | [credit](credit.md) | One queue, in the gateway. |

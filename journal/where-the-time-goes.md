@@ -1,0 +1,92 @@
+# Where the time goes on one machine
+
+The main job at full size: `halyard load --profile spike --seconds 90` on a new default venue, with no fault and no feeds. [Separate machines](time-on-separate-machines.md) have their own table, with a site's loss.
+
+## Method
+
+One guest of 32 vCPUs (Emerald Rapids) runs the three sites, the links and the load. Its speed changes by the minute although little is withheld, so that one build's median ack was 2.5 ms in one run and 2.8 in the next.
+
+A throwaway patch notes the time at 14 points, for each batch and for one action in 32. Threads' time is from `schedstat`, and from `perf`'s samples in a shorter run.
+To see why an ack was slow, we count the samples of whichever thread held it, for as long as it did. That found [the heaps](heap-growth.md) and [the idle loops](idle-loops.md), which no plain profile had shown.
+
+## Beside the limit
+
+The limit is `halyard floor --bursty`: the same links, arrivals and two syncs, with no product. 2 ms of it is the round trip. Each row is one run, and times are in ms.
+
+| | the whole job | p50 | p99 | p99.9 | the last ack | the generator's lag, p99 | cores withheld |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| the limit | 90 s | 2.27 | 2.46 | | | | |
+| e344f5f2 | 90.1 s | 2.89 | 7.9 | 24 | 100 | 0.58 | 0.2 |
+| with the new heaps, [warm-up](first-load.md), [matcher threads](many-shards.md) and idle loops; traced | 90.1 s | 2.81 | 5.5 | 9.8 | 19 | 0.19 | 0.1 |
+| that, over the limit | 1.0 | 1.24 | **2.2** | | | | |
+
+Nothing was rejected. West's clients had 76.4 and 79.0 ms, beside their 72 or more. The rest of this page is about the third row.
+
+## Each phase
+
+How long after it began a phase had ended for half of the acks, for 90%, for 99% and for the last, in µs. The links' 2,000 are left out. The last two columns are means, and add up.
+
+| phase | half | 90% | 99% | last | the typical ack | the slowest 1% |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| due, until the generator sends | 66 | 110 | 204 | 5,764 | 67 | 164 |
+| until a gateway has read it | 51 | 130 | 359 | 5,974 | 63 | 246 |
+| until it is sequenced | 72 | 162 | 529 | 6,805 | 82 | 463 |
+| until its batch is sealed | 2 | 18 | 192 | 2,077 | 4 | 121 |
+| until the standby has it | 36 | 68 | 225 | 6,907 | 41 | 242 |
+| until the write before has ended | 85 | 212 | 664 | 11,739 | 91 | **1,007** |
+| its own synced write | 96 | 273 | 761 | 11,819 | 113 | **686** |
+| until the sequencer sees that | 6 | 21 | 118 | 6,917 | 9 | 87 |
+| until it is final in the client's site | 62 | 193 | 671 | 7,483 | 74 | 411 |
+| until it is matched | 43 | 164 | 738 | 7,286 | 50 | **845** |
+| until the sequencer has the events | 38 | 123 | 348 | 7,856 | 43 | 279 |
+| until the gateway has | 50 | 119 | 265 | 6,565 | 60 | 197 |
+| until the client has the ack | 104 | 178 | 338 | 4,630 | 108 | 292 |
+| **in all, with the links** | 2,810 | 3,520 | 5,520 | 18,310 | 2,805 | 7,040 |
+
+## The threads' time
+
+In cores, for North and South together. The shares are from the shorter run.
+
+| threads | running | computing | sending and receiving | polling for input | ready, with no core | asleep, waiting for |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| 4 gateway cores | 4.0 | 35% | 42% | 23% | 0.1 | |
+| 4 sequencers | 3.9 | 40% | 32% | 28% | under 0.05 | |
+| matchers, of which the busiest ran 39% | 1.8 | 93% | | 7% | under 0.05 | final batches |
+| 4 sync threads | 0.3 | | | | 0.2 | the disk, which took 215 MB a second |
+| index and event log | 0.6 | | | | under 0.05 | a full table |
+| all of West | 2.3 | | | | 0.2 | |
+| the test bed: 6 senders, 2 relay lanes | 3.1, 2.0 | | 43% of the senders' | | under 0.05 | the next beat |
+
+13 cores were idle.
+
+## Why the last were last
+
+Each of the slowest 1% is counted where it lost most against the median.
+
+| where | share | of which in a burst of the load | why |
+| --- | ---: | ---: | --- |
+| a sequencer, or the link before it | 39% | 15% | More work: an ack passes one five times, and each time waits out a burst's long turn. |
+| the disk | 36% | 3% | Waiting for others: a write stalls for 3 to 12 ms, in both sites at once. They share one device with West and all background writes. |
+| a matcher | 17% | 8% | More work, on the hot instrument's shard. |
+| a gateway, or the generator | 9% | 2% | |
+
+## Pushed further
+
+One run each, of 4 to 12 s, on a venue that had had other loads. They are from before a heap got more room for its garbage, but for `retail`.
+
+| load | p50 / p99 | rejected | what gives first |
+| --- | --- | ---: | --- |
+| 1 million/s | 3.2 / 6.9 | 0 | The disk's stalls, and bursts. |
+| 1.5 million/s, in a slow minute | 9.8 / 216 | 2% | Each gateway's first core, at 95%. Its few sessions can't move to the idle ones. 25 cores are busy. |
+| 2 million/s | 270 / over 2,000 | 32% | The same, the generator's six threads, and the hot sequencer. |
+| `cancel-storm`; `resubmit-storm` | 2.7 / 5.4; 2.7 / 12.5 | 0 | Bursts. |
+| `fill`; `retail`; `market-makers`; `institutions` | 2.6 to 3.0 / 5.0, 5.4, 6.7 and 7.9 | 0 | |
+| `one-instrument` | 2.7 / 8.6 | 0 | Bursts, at its one sequencer and matcher. |
+| `stops-and-icebergs` | 2.7 / 14.9 | 0 | Its first 50 ms. |
+| `sweeps` | 2.8 / **161** | 0 | One order's 100,000 fills take 78 ms in the matcher, 37 in the gateway and 16 in the client. |
+| `mass-quotes` | 5.5 / **575** | 3.9% | Matchers take 5.5 cores. The last third of the cores is full of compilers, indexers and West, and gateways that serve many sessions wait there. |
+
+## What stands in the way
+
+- **Of 1.25 times the floor:** that allows 3.1 ms, and our p90 is 3.5. The floor's p99 has no gateway's hops, no matching, and a disk to itself.
+- **Of 2 million a second on one machine:** at 1.5 million an action costs 17 µs of CPU over the three sites, the relays and the generator, so 2 million needs 33 cores.
