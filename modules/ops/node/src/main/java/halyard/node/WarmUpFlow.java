@@ -16,6 +16,10 @@ final class WarmUpFlow {
 
     private static final int FIRST_TEXT_SESSION = 100;
     private static final int KEPT = 2048;
+
+    /** Plain orders' code is compiled by then, with no regard for the others. */
+    static final int ROUND_OF_TERMS = 4;
+
     static final long MIDDLE_PRICE = 10_000;
     private static final ActionKind[] CHANGES = {
         ActionKind.CANCEL, ActionKind.CANCEL, ActionKind.CANCEL, ActionKind.REDUCE, ActionKind.REPLACE
@@ -30,6 +34,14 @@ final class WarmUpFlow {
     private long actions;
     private long ids;
     private int textLogons;
+    private int rounds;
+
+    /** The last entry of the mass quote that is under way, if its instrument isn't the last. */
+    private final Action quoted = new Action();
+
+    void beginRound() {
+        rounds++;
+    }
 
     /** Every other one has been here before, and gets a replay. */
     int nextTextSession() {
@@ -38,6 +50,11 @@ final class WarmUpFlow {
 
     /** Returns whether it is a resubmission. */
     boolean next(Action action) {
+        if (quoted.instrument > 0 && quoted.instrument < INSTRUMENTS) {
+            quoted.instrument++;
+            action.set(quoted);
+            return false;
+        }
         int dice = orders < KEPT ? 99 : random.nextInt(100);
         if (dice < 6) {
             // The first orders' IDs are on disk within seconds.
@@ -57,6 +74,9 @@ final class WarmUpFlow {
         action.kind = ActionKind.NEW;
         action.account = 1 + random.nextInt(ACCOUNTS);
         action.instrument = random.nextInt(3) == 0 ? 1 : 1 + random.nextInt(INSTRUMENTS);
+        if (rounds == ROUND_OF_TERMS) {
+            action.instrument = random.nextInt(WarmUpMarket.FIRST_INSTRUMENT, INSTRUMENTS + 1);
+        }
         action.clientId.setText(newId(action.account));
         action.refId.clear();
         action.clearTerms();
@@ -70,8 +90,12 @@ final class WarmUpFlow {
                 && action.instrument >= WarmUpMarket.FIRST_INSTRUMENT
                 && action.timeInForce == TimeInForce.GTC
                 && !market
-                && random.nextBoolean()) {
+                && (rounds == ROUND_OF_TERMS || random.nextBoolean())) {
             WarmUpMarket.addTerms(action, random);
+            if (rounds == ROUND_OF_TERMS && action.isQuote()) {
+                action.instrument = WarmUpMarket.FIRST_INSTRUMENT;
+                quoted.set(action);
+            }
         }
         if (orders < KEPT) {
             firstOrders[(int) orders].set(action);

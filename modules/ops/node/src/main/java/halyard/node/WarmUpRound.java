@@ -61,6 +61,7 @@ final class WarmUpRound implements Duty {
         this.scratch = scratch;
         this.flow = flow;
         this.done = done;
+        flow.beginRound();
         List<GatewayNode> gateways = scratch.venue().gateways();
         for (int session = 1; session <= TRADERS; session++) {
             traders.add(connect(loop, gateways.get(session % 2), session, PATIENCE_NS, observer));
