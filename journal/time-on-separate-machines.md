@@ -2,7 +2,7 @@
 
 On one machine the sites share cores and a disk, and loopback costs almost nothing. So two questions needed separate machines:
 
-1. **At the peak, with North lost in the middle, where does an ack's time go?** Into the network. The typical ack takes 1.3 times the bare path's time. The worst part is not the loss but [the return](#the-return).
+1. **At the peak, with North lost in the middle, where does an ack's time go?** Into the network. The typical ack takes 1.3 times the bare path's time. The worst part was not the loss but [the return](#the-return), which is [now fixed](#skipping-what-a-gateway-missed).
 2. **Does the venue grow with machines?** Yes, until one shard is full. 24 machines carried 3 million a second spread evenly, but [not with 35% on one instrument](#more-machines).
 
 ## Method
@@ -133,4 +133,37 @@ A core that still reads a shorter gap calls the shard out of reach, so clients d
 We first went by the gap alone, and `StreamFaultsTest` failed: a link that is reset under a gateway that lags must not cost its sessions. Now the primary must also have been away for 1.5 s.
 Twelve of the simulator's seeds never missed enough to skip. With both limits lowered to 8 entries, 120 seeds skipped 836 times, 73 of them with sessions, and passed.
 
-One more question needs the nine machines: does North's return now cost its clients nothing? The same build runs with and without the skip, on the same hosts.
+### What it gains
+
+Nine new machines ran the main job on `135e1730`, and then the same build with both limits out of reach. That is one run each.
+
+| | with the skip | without |
+| --- | --- | --- |
+| attempts that North's gateways shed from 62 to 90 s | 0 | 8.9 million |
+| age of the events that reached them, from a shard that North leads | 8.6 ms | 11 s, to the end |
+| North's busiest matcher thread | 32% | 72% |
+| South's rows that were rejected from 60 to 62 s | 0 | 32,639 |
+| North's load | ended at 90.0 s, with all acked | had not ended at 102 s, so it left no report |
+
+We had put South's rejects down to North's replicas copying from it. They went with the skip, so they came of North's gateways, which follow South until their own replicas are current.
+
+### The main job again
+
+The run with the skip. All 36 million rows were acked by 90.1 s, and 0.09% were rejected at first. `check` passed on 20,799 actions. South's engine and gateways each lost 1.7 cores to their hosts before the cut.
+
+| seconds | ack in North: p50, p99 ms | its limit | ack in South | its limit | rejected |
+| --- | --- | --- | --- | --- | ---: |
+| 0 to 40 | 10.8, 40 | 8.1, 26 | 17.4, 75 | 13.9, 56 | 0 |
+| 40 to 42, the takeover | 99, 864 | | 88, 260 | | 3.4% |
+| 42 to 60, without North | 88, 229 | 80, 101 | 84, 226 | 80, 101 | 0 |
+| 60 to 66, the return | at most 88, 168 | | at most 87, 120 | | 0.14% |
+| 66 to 90 | 12.0, 32 | 10.1, 30 | 11.6, 29 | 9.3, 27 | 0.01%, all in West |
+
+Half of the nodes were ready after 23.0 s, and the last after 26.1. The takeovers took 263 and 285 ms. North's gateways had skipped 0.2 s after the cut ended. Two of its replicas were current within 2 s, and the two that had been hot within 4.
+The return's rejects are the client library's own, in the second in which it went home.
+
+## What stands in the way
+
+- **At the peak, the network.** With all sites up, an ack takes 1.1 to 1.5 times the bare path's time, and the tunnel's thread is the busiest on every machine.
+- **Without North, the tail** is 2.3 times the bare path's. We have not traced why. A segment that is resent to West would hold up all behind it for a round trip.
+- **Beyond that, one shard's sequencer,** at 1.0 µs an action on these machines. The 24 machines have not run the later builds.
