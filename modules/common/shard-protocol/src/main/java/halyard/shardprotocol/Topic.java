@@ -21,6 +21,8 @@ public final class Topic {
 
     public static final int MAX_IN_A_READ = 1 << 16;
 
+    private static final int HASH_BITS = 16;
+
     private Topic() {}
 
     public static boolean isWiderThanASession(int topic) {
@@ -56,11 +58,19 @@ public final class Topic {
             return topic -> true;
         }
         if (Arrays.stream(topics).noneMatch(Topic::isWiderThanASession)) {
-            return topic -> topic == EVERYTHING || (topic > 0 && wanted.contains(topic));
+            // Nearly all topics are unwanted, and a bit says so without a branch that the processor would guess wrong.
+            var hashes = new long[(1 << HASH_BITS) / Long.SIZE];
+            wanted.add(EVERYTHING);
+            wanted.forEachInt(topic -> hashes[hash(topic) / Long.SIZE] |= 1L << hash(topic));
+            return topic -> (hashes[hash(topic) / Long.SIZE] & 1L << hash(topic)) != 0 && wanted.contains(topic);
         }
         return topic -> topic == EVERYTHING
                 || wanted.contains(topic)
                 || (topic > 0 && wanted.contains(SessionKey.of(SessionKey.firm(topic), 0)));
+    }
+
+    private static int hash(int topic) {
+        return (topic * 0x9E3779B9) >>> (Integer.SIZE - HASH_BITS);
     }
 
     public static int ofInstrument(int instrument) {

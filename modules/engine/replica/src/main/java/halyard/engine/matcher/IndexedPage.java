@@ -5,6 +5,7 @@ import halyard.events.EventReader;
 import halyard.events.ExcerptWriter;
 import halyard.events.SkippedBlocks;
 import halyard.shardprotocol.Topic;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
@@ -25,10 +26,17 @@ final class IndexedPage {
     private long offset;
     private int length;
 
-    /** For each group: where it ends, where its topics end in this list, and those. One that spans blocks counts in each. */
-    private final IntArrayList index = new IntArrayList();
+    /** Of all groups, in order. A group that spans blocks counts as one in each. */
+    private int[] topics = new int[1024];
 
-    private final IntConsumer addToIndex = index::addInt;
+    private int topicCount;
+
+    // Each of these has one more entry than there are groups or blocks, for the end of the last.
+    private final IntArrayList firstTopicOfGroup = new IntArrayList();
+    private final IntArrayList firstGroupOfBlock = new IntArrayList();
+
+    private final IntArrayList groupEnds = new IntArrayList();
+    private final IntConsumer addTopic = this::addTopic;
     private final EventReader event = new EventReader();
     private final ExcerptWriter excerpt = new ExcerptWriter();
     private final SkippedBlocks skipped = new SkippedBlocks();
@@ -37,7 +45,7 @@ final class IndexedPage {
         offset = pageOffset;
         length = pageLength;
         blocks.putBytes(0, page, 0, length);
-        index.clear();
+        firstGroupOfBlock.clear();
     }
 
     long offsetOf(int block) {
@@ -69,62 +77,73 @@ final class IndexedPage {
 
     /** Writes excerpts of the blocks from {@code first} that start before an offset, while they fit. Returns their length. */
     int cut(int first, long endOffset, IntPredicate wantsTopic, MutableDirectBuffer into) {
-        if (index.isEmpty()) {
-            for (int block = 0; block < length; block += EventBlock.length(blocks, block)) {
-                indexBlock(block);
-            }
+        if (firstGroupOfBlock.isEmpty()) {
+            index();
         }
         int room = into.capacity() - EventBlock.MAX_LENGTH - 2 * SkippedBlocks.MAX_EXCERPT_LENGTH;
         int written = 0;
-        int group = 0;
-        while (index.getInt(group) <= first) {
-            group = next(group);
+        int number = 0;
+        int block = 0;
+        for (; block < first; block += EventBlock.length(blocks, block)) {
+            number++;
         }
-        for (int block = first, end; block < length && offsetOf(block) < endOffset && written <= room; block = end) {
-            end = block + EventBlock.length(blocks, block);
-            boolean isWanted = false;
-            int unwanted = 0;
-            for (int start = block + EventBlock.HEADER_LENGTH; start < end; group = next(group)) {
-                if (!isWanted(group, wantsTopic)) {
-                    unwanted++;
-                } else {
-                    if (!isWanted) {
-                        isWanted = true;
-                        excerpt.begin(blocks, block);
-                    }
-                    excerpt.skip(unwanted);
-                    unwanted = 0;
-                    excerpt.keep(blocks, start, index.getInt(group));
-                }
-                start = index.getInt(group);
-            }
+        for (; block < length && offsetOf(block) < endOffset && written <= room; number++) {
+            int firstGroup = firstGroupOfBlock.getInt(number);
+            int endGroup = firstGroupOfBlock.getInt(number + 1);
+            boolean isWanted = isAnyWanted(firstGroup, endGroup, wantsTopic);
             if (isWanted || !skipped.hasRoomFor(blocks, block)) {
                 written += takeSkipped(into, written);
             }
             if (isWanted) {
+                gatherWanted(block, firstGroup, endGroup, wantsTopic);
                 written += excerpt.end(into, written);
             } else {
                 skipped.add(blocks, block);
             }
+            block += EventBlock.length(blocks, block);
         }
         return written + takeSkipped(into, written);
+    }
+
+    private void gatherWanted(int block, int firstGroup, int endGroup, IntPredicate wantsTopic) {
+        excerpt.begin(blocks, block);
+        int unwanted = 0;
+        int start = block + EventBlock.HEADER_LENGTH;
+        for (int group = firstGroup; group < endGroup; group++) {
+            if (isAnyWanted(group, group + 1, wantsTopic)) {
+                excerpt.skip(unwanted);
+                unwanted = 0;
+                excerpt.keep(blocks, start, groupEnds.getInt(group));
+            } else {
+                unwanted++;
+            }
+            start = groupEnds.getInt(group);
+        }
     }
 
     private int takeSkipped(MutableDirectBuffer into, int at) {
         return skipped.span() == 0 ? 0 : skipped.take(into, at);
     }
 
-    private int next(int group) {
-        return index.getInt(group + 1);
-    }
-
-    private boolean isWanted(int group, IntPredicate wantsTopic) {
-        for (int i = group + 2; i < next(group); i++) {
-            if (wantsTopic.test(index.getInt(i))) {
+    private boolean isAnyWanted(int firstGroup, int endGroup, IntPredicate wantsTopic) {
+        for (int i = firstTopicOfGroup.getInt(firstGroup), end = firstTopicOfGroup.getInt(endGroup); i < end; i++) {
+            if (wantsTopic.test(topics[i])) {
                 return true;
             }
         }
         return false;
+    }
+
+    private void index() {
+        topicCount = 0;
+        groupEnds.clear();
+        firstTopicOfGroup.clear();
+        firstTopicOfGroup.addInt(0);
+        firstGroupOfBlock.addInt(0);
+        for (int block = 0; block < length; block += EventBlock.length(blocks, block)) {
+            indexBlock(block);
+            firstGroupOfBlock.addInt(groupEnds.size());
+        }
     }
 
     /** A group that spans blocks is for all, because a later fill is no use without its action. */
@@ -132,18 +151,22 @@ final class IndexedPage {
         int end = block + EventBlock.length(blocks, block);
         boolean continues = EventBlock.continuesGroup(blocks, block);
         for (event.wrapBlock(blocks, block); event.offset() < end; continues = false) {
-            int group = index.size();
-            index.addInt(0);
-            index.addInt(0);
             do {
                 event.next();
-                Topic.forEachOf(event, addToIndex);
+                Topic.forEachOf(event, addTopic);
             } while (!event.endsGroup && event.offset() < end);
             if (continues || !event.endsGroup) {
-                index.addInt(Topic.EVERYTHING);
+                addTopic(Topic.EVERYTHING);
             }
-            index.setInt(group, event.offset());
-            index.setInt(group + 1, index.size());
+            groupEnds.addInt(event.offset());
+            firstTopicOfGroup.addInt(topicCount);
         }
+    }
+
+    private void addTopic(int topic) {
+        if (topicCount == topics.length) {
+            topics = Arrays.copyOf(topics, 2 * topicCount);
+        }
+        topics[topicCount++] = topic;
     }
 }
