@@ -106,7 +106,7 @@ public final class Cores {
                     THIS_THREAD,
                     switch (zone) {
                         case ANYWHERE -> cores;
-                        case LAST_HALF -> lastHalfOf(cores);
+                        case FIRST_TWO_THIRDS -> firstTwoThirdsOf(cores);
                         case LAST_THIRD -> lastThirdOf(cores);
                     });
         }
@@ -127,8 +127,12 @@ public final class Cores {
         }
     }
 
-    static BitSet lastHalfOf(BitSet cores) {
-        return withoutFirst(cores, 1, 2);
+    static BitSet firstTwoThirdsOf(BitSet cores) {
+        var first = (BitSet) cores.clone();
+        if (cores.cardinality() >= MIN_CORES_TO_SET_ASIDE) {
+            first.andNot(lastThirdOf(cores));
+        }
+        return first;
     }
 
     static BitSet lastThirdOf(BitSet cores) {

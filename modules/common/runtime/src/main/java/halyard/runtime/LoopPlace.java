@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 final class LoopPlace {
     enum Zone {
         ANYWHERE,
-        /** A crowd's turns are long, and sequencers, matchers and clients would wait behind them. See journal/crowd-tail.md. */
-        LAST_HALF,
+        /** When a crowd returns, the last third is full of its replays and of compilers. See journal/crowd-tail.md. */
+        FIRST_TWO_THIRDS,
         LAST_THIRD
     }
 
@@ -57,7 +57,8 @@ final class LoopPlace {
             reviewedNs = nowNs;
             cpuAtReviewNs = cpuNs;
         }
-        Zone wanted = nowNs - busyAtNs > IDLE_FOR_NS ? Zone.LAST_THIRD : servesCrowd ? Zone.LAST_HALF : Zone.ANYWHERE;
+        Zone wanted =
+                nowNs - busyAtNs > IDLE_FOR_NS ? Zone.LAST_THIRD : servesCrowd ? Zone.FIRST_TWO_THIRDS : Zone.ANYWHERE;
         if (wanted != zone) {
             zone = wanted;
             moveTo.accept(wanted);

@@ -23,11 +23,11 @@ class CoresTest {
     }
 
     @Test
-    void keepsACrowdToHalfOnlyOnALargeMachine() {
-        assertThat(Cores.lastHalfOf(Cores.allowed(List.of("Cpus_allowed_list:\t0-2,4-31"))))
-                .isEqualTo(Cores.allowed(List.of("Cpus_allowed_list:\t16-31")));
+    void keepsACrowdOffTheLastThirdOnlyOnALargeMachine() {
+        assertThat(Cores.firstTwoThirdsOf(Cores.allowed(List.of("Cpus_allowed_list:\t0-2,4-31"))))
+                .isEqualTo(Cores.allowed(List.of("Cpus_allowed_list:\t0-2,4-20")));
         var small = Cores.allowed(List.of("Cpus_allowed_list:\t0-15"));
-        assertThat(Cores.lastHalfOf(small)).isEqualTo(small);
+        assertThat(Cores.firstTwoThirdsOf(small)).isEqualTo(small);
     }
 
     @Test

@@ -1,7 +1,7 @@
 package halyard.runtime;
 
 import static halyard.runtime.LoopPlace.Zone.ANYWHERE;
-import static halyard.runtime.LoopPlace.Zone.LAST_HALF;
+import static halyard.runtime.LoopPlace.Zone.FIRST_TWO_THIRDS;
 import static halyard.runtime.LoopPlace.Zone.LAST_THIRD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,13 +48,13 @@ class LoopPlaceTest {
     }
 
     @Test
-    void aCrowdKeepsItsLoopToHalfUntilItLeaves() {
+    void aCrowdKeepsItsLoopOffTheLastThirdUntilItLeaves() {
         place.setServesCrowd(true);
         run(10, 90);
         place.setServesCrowd(false);
         run(10, 90);
 
-        assertThat(moves).containsExactly(LAST_HALF, ANYWHERE);
+        assertThat(moves).containsExactly(FIRST_TWO_THIRDS, ANYWHERE);
     }
 
     private void run(int ms, int busyPercent) {
