@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a submission leaves, and when it leaves again. It leaves at once or is rejected: the gateway has the only queue.
+ * Decides when a submission leaves, and when it leaves again. It leaves at once or is rejected, but for an {@link Intermission}.
  * Only what {@link Retries} names is sent again, and only as its shard's {@link CallOrder} allows.
  */
 final class Attempts {
@@ -28,6 +28,8 @@ final class Attempts {
     private static final Comparator<Submission> BY_TIME_DUE = Comparator.<Submission>comparingLong(
                     submission -> submission.notBeforeNs)
             .thenComparingLong(submission -> submission.serial);
+
+    final Intermission intermission;
 
     private final Loop loop;
     private final ClientSettings settings;
@@ -67,6 +69,7 @@ final class Attempts {
         this.table = table;
         this.overtaking = overtaking;
         this.outcomes = outcomes;
+        intermission = new Intermission(table);
         strandedNs = loop.nanoTime() + LONGEST_MOVE_NS;
     }
 
@@ -81,7 +84,9 @@ final class Attempts {
 
     /** The first attempt leaves at once, or else is rejected in the next turn. */
     void start(Submission submission, long nowNs) {
-        if (yieldsToTheLine(submission) || !trySend(submission, nowNs)) {
+        if (intermission.isOn()) {
+            intermission.add(submission);
+        } else if (yieldsToTheLine(submission) || !trySend(submission, nowNs)) {
             if (settings.retries() == Retries.ALL && CallOrder.takesPart(submission)) {
                 submission.notBeforeNs = nowNs;
                 submission.become(State.IN_LINE);
@@ -97,6 +102,16 @@ final class Attempts {
     void onConnected(Connection connection) {
         this.connection = connection;
         strandedNs = NEVER;
+        intermission.onConnected(loop.nanoTime());
+    }
+
+    /** Starts the calls that have waited, behind any resends. No callback runs meanwhile. */
+    void endIntermission(long nowNs) {
+        for (Submission call; (call = intermission.release()) != null; ) {
+            if (takeFromQueue(call)) {
+                start(call, nowNs);
+            }
+        }
     }
 
     void onDisconnected() {
@@ -171,7 +186,10 @@ final class Attempts {
             dueNs = Math.min(dueNs, Math.min(sendLine(lane.order, nowNs), askBarrier(lane, nowNs)));
         }
         dueNs = Math.min(dueNs, Math.min(sendDelayed(nowNs), strandedNs));
-        return hasNews ? nowNs : dueNs;
+        if (nowNs >= intermission.endNs()) {
+            endIntermission(nowNs);
+        }
+        return hasNews ? nowNs : Math.min(dueNs, intermission.endNs());
     }
 
     /** A new call would pass those in the line, which then end as rejected. That is no end for one that is to be retried, or is still in doubt. */

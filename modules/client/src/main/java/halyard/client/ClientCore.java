@@ -80,7 +80,7 @@ public final class ClientCore implements Duty {
         queries = new Queries(
                 loop, settings, patience, () -> --lastRequest, submissions.overtaking(), listing::isUnconfirmed);
         feed = new FeedSubscription(loop, () -> --lastRequest);
-        finder = new GatewayFinder(loop, settings, reports::cursors, reports.exposure, new Session());
+        finder = new GatewayFinder(loop, settings, reports::cursors, reports.exposure, submissions.intermission(), new Session());
     }
 
     /**
@@ -117,6 +117,7 @@ public final class ClientCore implements Duty {
     public void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
         requireNo(cancel.problem());
         if (begins(reply)) {
+            submissions.endIntermission();
             queries.massCancel(cancel, reply);
         }
     }
@@ -129,6 +130,7 @@ public final class ClientCore implements Duty {
     public void changeRisk(ClientId clientId, RiskChange change, Reply<Boolean> reply) {
         requireNo(change.problem());
         if (begins(reply)) {
+            submissions.endIntermission();
             queries.changeRisk(clientId, change, reply);
         }
     }

@@ -25,6 +25,9 @@ final class GatewayFinder implements Connection.Owner {
 
     private static final long LONGEST_SILENCE_NS = 1_200_000_000;
     private static final long REST_NS = 200_000_000;
+    /** An ack is no news to a session in a group. */
+    private static final long DRAIN_LOOK_NS = 1_000_000;
+
     private static final int SILENT_DIALS_IN_A_SITE = 2;
 
     private final Loop loop;
@@ -33,8 +36,10 @@ final class GatewayFinder implements Connection.Owner {
     private final Connection.Owner session;
     private final List<Candidate> candidates;
     private final GatewayWatch gatewayWatch;
+    private final Intermission intermission;
     private final long startedMicros;
     private @Nullable Connection current;
+    private GatewayWatch.@Nullable Move move;
     /** Set once a gateway has refused the key at a logon. It may only have an outdated venue file, so the others are asked too. */
     private @Nullable String keyRefusal;
 
@@ -53,11 +58,13 @@ final class GatewayFinder implements Connection.Owner {
             ClientSettings settings,
             Supplier<Cursors> cursors,
             Exposure exposure,
+            Intermission intermission,
             Connection.Owner session) {
         this.loop = loop;
         this.settings = settings;
         this.cursors = cursors;
         this.session = session;
+        this.intermission = intermission;
         List<GatewayAddress> preferred = byPreference(settings);
         candidates = preferred.stream().map(Candidate::new).toList();
         gatewayWatch = new GatewayWatch(loop, settings, preferred, exposure, this);
@@ -226,6 +233,7 @@ final class GatewayFinder implements Connection.Owner {
             }
 
             current = null;
+            move = null;
             gatewayWatch.reset();
         }
         if (wasCurrent || disconnect.cause() == Disconnect.Cause.REFUSED) {
@@ -253,7 +261,16 @@ final class GatewayFinder implements Connection.Owner {
 
     private long watch(Connection connection, long nowNs) {
         long dueNs = connection.work(nowNs);
-        GatewayWatch.Probe better = current == null ? null : gatewayWatch.judge(connection, nowNs);
+        if (current != null && move == null) {
+            move = gatewayWatch.judge(connection, nowNs);
+            if (move != null && !move.isRescue()) {
+                intermission.begin(nowNs);
+            }
+        }
+        GatewayWatch.Move better = move;
+        if (better != null && !intermission.hasDrained(nowNs)) {
+            return Math.min(dueNs, nowNs + DRAIN_LOOK_NS);
+        }
         if (better != null) {
             candidateOf(better.gateway()).startDial(nowNs);
             // A nearer gateway would win the race, and is likely to share the trouble. But this one may just have died.

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * name each other can't make it flap.
  */
 final class GatewayWatch {
+    /** {@code logonNs} is how long the probe's logon there took. A move that is no rescue only leads nearer home. */
+    record Move(GatewayAddress gateway, long logonNs, boolean isRescue) {}
+
     private static final long NEVER = Long.MAX_VALUE;
     /** Longer than a takeover, which no other gateway would get through sooner. */
     private static final long TROUBLE_NS = 500_000_000;
@@ -113,9 +116,9 @@ final class GatewayWatch {
         return content ? dueNs : Math.min(dueNs, nextRoundNs);
     }
 
-    /** Returns the probe whose gateway to move to, if it is time. */
+    /** Returns where to move, if it is time. */
     @Nullable
-    Probe judge(Connection current, long nowNs) {
+    Move judge(Connection current, long nowNs) {
         if (current.reach() < 0) {
             return null;
         }
@@ -138,13 +141,17 @@ final class GatewayWatch {
                 best = probe;
             }
         }
-        if (best != null && !best.rescues(current, nowNs)) {
+        if (best == null) {
+            return null;
+        }
+        boolean isRescue = best.rescues(current, nowNs);
+        if (!isRescue) {
             trialNs = Math.min(2 * trialNs, MAX_TRIAL_NS);
             lastReturnNs = nowNs;
-        } else if (best != null && !current.isCutOff()) {
+        } else if (!current.isCutOff()) {
             startPatienceNs = Math.min(2 * startPatienceNs + TROUBLE_NS / 2, MAX_TRIAL_NS);
         }
-        return best;
+        return new Move(Objects.requireNonNull(best.connection).gateway, best.logonNs, isRescue);
     }
 
     /** If the client stays for some orders at the cost of others, it makes sure of the former, ever more rarely. */
@@ -191,7 +198,7 @@ final class GatewayWatch {
     }
 
     /** Tries the gateways of one site in turn. */
-    final class Probe implements Connection.Owner {
+    private final class Probe implements Connection.Owner {
         private final Site site;
         private final ArrayDeque<GatewayAddress> round = new ArrayDeque<>();
         private @Nullable Connection connection;
@@ -200,15 +207,6 @@ final class GatewayWatch {
 
         private Probe(Site site) {
             this.site = site;
-        }
-
-        GatewayAddress gateway() {
-            return Objects.requireNonNull(connection).gateway;
-        }
-
-        /** How long its logon took. */
-        long logonNs() {
-            return logonNs;
         }
 
         @Override

@@ -52,6 +52,15 @@ final class Submissions {
         lanes = new Lane[] {new Lane(new Barrier(0, requests))};
     }
 
+    Intermission intermission() {
+        return attempts.intermission;
+    }
+
+    /** For a request that must not pass earlier calls. */
+    void endIntermission() {
+        attempts.endIntermission(loop.nanoTime());
+    }
+
     Overtaking overtaking() {
         return overtaking;
     }
