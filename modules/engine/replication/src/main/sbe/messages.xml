@@ -109,6 +109,7 @@
     <field name="tenancy" id="140" type="int32" description="Its own, by its venue file."/>
     <field name="tenancies" id="141" type="BySite" description="The highest that it knows each seat to have had."/>
     <field name="isHeartbeat" id="150" type="Bool" description="It is steady, and has nothing to say that can't wait for the receiver's next decision."/>
+    <field name="warming" id="160" type="Bool" description="Its process is still warming up, so no shard comes home to it."/>
   </sbe:message>
   <sbe:message name="Advance" id="5" description="The last Status on this link still holds, but for these of its fields.">
     <field name="journalEnd" id="1" type="int64"/>
@@ -117,6 +118,9 @@
     <field name="received" id="4" type="int64"/>
     <field name="appendLimit" id="5" type="int64"/>
     <field name="matched" id="6" type="int64"/>
+  </sbe:message>
+  <sbe:message name="HeldUp" id="6" description="The only message on a sentry's lane: the sender's process runs, and its last Status stands.">
+    <field name="isSo" id="1" type="Bool" description="NO only keeps the lane in use."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

@@ -1,6 +1,8 @@
 package halyard.engine;
 
 import halyard.orders.Site;
+import halyard.replication.Sentry;
+import halyard.replication.Timeouts;
 import halyard.runtime.Address;
 import halyard.runtime.Disk;
 import halyard.runtime.Duty;
@@ -54,7 +56,12 @@ public final class Crew {
 
     /** Has the replicas listen, and returns the thread's duty. */
     public Duty start(List<ShardReplica> replicas) {
+        Sentry sentry = Sentry.post(
+                trunks.loop(),
+                new Timeouts(venue.tuning().takeoverTimeoutNs()),
+                replicas.stream().map(ShardReplica::replication).toList());
         LongConsumer beat = nowNs -> {
+            sentry.onRan(nowNs);
             replicas.forEach(replica -> replica.repeatOverdueStatuses(nowNs));
             trunks.flush();
         };
@@ -62,6 +69,7 @@ public final class Crew {
         matchers.start();
         return trunks.around(beganNs -> {
             matchers.work(beganNs);
+            sentry.onRan(beganNs);
             long nowNs = beganNs;
             long deadlineNs = Long.MAX_VALUE;
             for (int i = 0; i < replicas.size(); i++) {

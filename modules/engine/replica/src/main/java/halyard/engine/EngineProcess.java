@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -40,7 +41,7 @@ public final class EngineProcess {
     private EngineProcess() {}
 
     /** Runs until the process is told to end. A replica that fails ends it at once, with nothing half done. */
-    public static void run(Venue venue, VenueWatch watch, EngineNode node, Path dataDir) {
+    public static void run(Venue venue, VenueWatch watch, EngineNode node, Path dataDir, CompletionStage<?> warmUp) {
         var budget = MemoryBudget.ofThisProcess(node.shards().size(), venue.tuning());
         System.out.println(NettyLoop.logLine(node.name(), budget.toString()));
         var settings = ReplicaSettings.of(venue.tuning(), budget.idBytes(), budget.orders());
@@ -53,6 +54,10 @@ public final class EngineProcess {
             List<Running> running = venue.crewsOf(node).parallelStream()
                     .flatMap(shards -> start(venue, node, shards, opener))
                     .toList();
+            for (Running each : running) {
+                each.loop.execute(() -> each.replica.setWarming(true));
+                var unusedStep = warmUp.whenCompleteAsync((unusedResult, unusedFailure) -> each.replica.setWarming(false), each.loop::execute);
+            }
             watch.listen(changed -> running.forEach(each -> {
                 each.replica.files().follow(changed);
                 each.loop.execute(() -> each.replica.follow(changed));

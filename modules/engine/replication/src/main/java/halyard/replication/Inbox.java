@@ -116,6 +116,18 @@ final class Inbox implements PeerLinks.Listener {
     }
 
     @Override
+    public void onHeldUp(Peer peer, long nowNs) {
+        if (peer.isAmendable && self.sharesIncarnationWith(peer)) {
+            peer.heardNs = nowNs;
+            if (self.role == Role.PRIMARY) {
+                readers.leadership.onHeldUp(peer, nowNs);
+            } else {
+                noteLeadership(peer, nowNs);
+            }
+        }
+    }
+
+    @Override
     public void onLinkChanged(Peer peer) {
         if (peer.heard && peer.site == Site.owning(self.promised())) {
             self.leaderHeardNs = -Timeouts.FOREVER_NS; // A process that died closes its links.

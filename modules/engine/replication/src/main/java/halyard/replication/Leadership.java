@@ -79,6 +79,11 @@ final class Leadership {
         }
     }
 
+    /** A backup that is held up takes nothing meanwhile, but a new epoch would not help it. */
+    void onHeldUp(Peer peer, long nowNs) {
+        answeredNs = peer.follows(self.epoch) ? nowNs : answeredNs;
+    }
+
     boolean isUnanswered(long nowNs) {
         return nowNs - answeredNs > timeouts.unansweredNs();
     }
@@ -198,9 +203,9 @@ final class Leadership {
         return isReady(peer) == isReady(other) ? peer.site == home : isReady(peer);
     }
 
-    /** Whether a handover would hardly be felt: its disk is prompt, and as many gateways reach it as reach this one. */
+    /** Whether a handover would hardly be felt: it is warm, its disk is prompt, and as many gateways reach it as reach this one. */
     private boolean isReady(Peer peer) {
-        return !isSlow(peer) && peer.said.gateways() >= self.gateways;
+        return peer.said.warmingRaw() == 0 && !isSlow(peer) && peer.said.gateways() >= self.gateways;
     }
 
     private boolean isSlow(Peer peer) {

@@ -13,6 +13,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.venue.Venue;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ final class PeerLinks {
 
         /** Something came by a lane. It shows that the peer is there, while a full network holds its statuses up. */
         void onParcel(Peer peer, long nowNs);
+
+        /** Its {@link Sentry} has spoken for it. */
+        void onHeldUp(Peer peer, long nowNs);
 
         /** The link has opened, closed or been replaced, so nothing said on the last one holds. */
         void onLinkChanged(Peer peer);
@@ -43,7 +47,6 @@ final class PeerLinks {
     private final Journal journal;
     private final Listener listener;
     private final Line[] lines;
-    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     PeerLinks(Venue venue, Standing self, int shard, Loop loop, Peer[] peers, Parcels parcels, Listener listener) {
         this.venue = venue;
@@ -72,6 +75,10 @@ final class PeerLinks {
             }
         }
         throw new MalformedDataException("a replica of another venue, shard layout or shard called");
+    }
+
+    List<SentryLink> sentryLinks() {
+        return List.of(lines[0].ownSentry, lines[1].ownSentry);
     }
 
     void work(long nowNs) {
@@ -108,19 +115,25 @@ final class PeerLinks {
         private final Dials dials = new Dials(
                 () -> connect(new Connection(LaneOrder.LINK, null)), timeouts.redialNs(), timeouts.deadLinkNs());
 
+        final SentryLink ownSentry;
         LaneOrder order;
         long activeNs = -Timeouts.FOREVER_NS;
+        private @Nullable Link theirSentry;
         private long nonce;
         private long nextLaneUseNs;
 
         Line(Peer peer) {
             this.peer = peer;
+            ownSentry = new SentryLink(address(), timeouts);
             order = newOrder();
         }
 
         LinkHandler accept(Link link, int lane, long linkNonce) {
             if (lane == LaneOrder.LINK) {
                 replace(link, linkNonce);
+            } else if (lane == SentryLink.LANE && peer.link != null && linkNonce == nonce) {
+                replaceTheirSentry(link);
+                return new TheirSentry();
             } else if (peer.link == null || linkNonce != nonce || !peer.lanes.add(lane, link)) {
                 throw new MalformedDataException("it is a lane of a link that has ended");
             }
@@ -129,6 +142,11 @@ final class PeerLinks {
 
         void work(long nowNs) {
             order.work();
+            if (peer.heard && !ownSentry.isWanted()) {
+                long linkNonce = nonce;
+                int tenancy = tenancies.own();
+                ownSentry.follow(link -> sayHello(link, SentryLink.LANE, linkNonce, tenancy));
+            }
             peer.parcelsArrived = order.parcelsArrived();
             peer.parcelsTaken = order.parcelsTaken();
             peer.lanes.watch(peer.said.parcelsArrived(), parcels, timeouts.takeoverNs(), nowNs);
@@ -154,6 +172,8 @@ final class PeerLinks {
                 peer.link.close();
             }
             dials.closeAll();
+            ownSentry.follow(null);
+            replaceTheirSentry(null);
             peer.lanes.close();
             peer.lanes = new Lanes();
             peer.link = link;
@@ -166,6 +186,17 @@ final class PeerLinks {
             dials.dialNextAt(activeNs + timeouts.redialNs());
             nextLaneUseNs = activeNs + timeouts.settleNs();
             listener.onLinkChanged(peer);
+        }
+
+        private void replaceTheirSentry(@Nullable Link link) {
+            if (theirSentry != null) {
+                theirSentry.close();
+            }
+            theirSentry = link;
+        }
+
+        private Address address() {
+            return venue.route(site, venue.replicaAddress(shard, peer.site));
         }
 
         private LaneOrder newOrder() {
@@ -193,9 +224,7 @@ final class PeerLinks {
         }
 
         private Link connect(Connection connection) {
-            Address address = venue.route(site, venue.replicaAddress(shard, peer.site));
-
-            return loop.connect(address, Math.max(parcels.maxLength(), Errands.MAX_FRAME_LENGTH), connection);
+            return loop.connect(address(), Math.max(parcels.maxLength(), Errands.MAX_FRAME_LENGTH), connection);
         }
 
         private void onDialled(Link link) {
@@ -206,18 +235,32 @@ final class PeerLinks {
             }
         }
 
-        private void sayHello(Link link, int lane) {
+        /** Safe from any thread. */
+        private void sayHello(Link link, int lane, long linkNonce, int tenancy) {
             int length = MessageHeaderEncoder.ENCODED_LENGTH + PeerHelloEncoder.BLOCK_LENGTH;
             new PeerHelloEncoder()
-                    .wrapAndApplyHeader(link.claim(length), 0, header)
+                    .wrapAndApplyHeader(link.claim(length), 0, new MessageHeaderEncoder())
                     .venueId(venue.id())
                     .shardCount(venue.shardCount())
                     .shard(shard)
                     .site((short) site.ordinal())
                     .lane((short) lane)
-                    .linkNonce(nonce)
-                    .tenancy(tenancies.own());
+                    .linkNonce(linkNonce)
+                    .tenancy(tenancy);
             link.commit(length);
+        }
+
+        /** The link doesn't depend on it, and counts as silent whatever it says. */
+        private final class TheirSentry implements LinkHandler {
+            @Override
+            public void onFrame(Link link, DirectBuffer frame, int length) {
+                if (link.equals(theirSentry) && SentryLink.saysHeldUp(frame)) {
+                    listener.onHeldUp(peer, loop.nanoTime());
+                }
+            }
+
+            @Override
+            public void onClosed(Link link) {}
         }
 
         /** The link or one of its lanes. If any of them ends, all do. */
@@ -237,7 +280,7 @@ final class PeerLinks {
                     onDialled(link);
                     bundle = peer.lanes;
                 }
-                sayHello(link, lane);
+                sayHello(link, lane, nonce, tenancies.own());
             }
 
             @Override

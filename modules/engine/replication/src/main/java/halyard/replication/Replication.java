@@ -152,6 +152,10 @@ public final class Replication {
         return keepers.accept(link, hello);
     }
 
+    List<SentryLink> sentryLinks() {
+        return links.sentryLinks();
+    }
+
     public Pledges pledges() {
         return pledges;
     }
@@ -196,6 +200,11 @@ public final class Replication {
     /** Such a replica would keep orders waiting, so it leads only while no peer can. One with a hung device always is. */
     public void setUnfit(boolean unfit) {
         self.unfit = unfit || journal.hasHungDevice();
+    }
+
+    /** Such a replica would serve a spike badly, so no shard comes home to it. It takes over like any other. */
+    public void setWarming(boolean warming) {
+        self.warming = warming;
     }
 
     /** For tests of old histories: start records name this level, so that matching goes as an earlier release's did. */

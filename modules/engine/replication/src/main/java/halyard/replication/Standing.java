@@ -39,6 +39,7 @@ final class Standing {
     boolean diskLow;
     boolean followsOnly;
     boolean unfit;
+    boolean warming;
     /** How many have a link to this replica. */
     int gateways;
 

@@ -115,6 +115,7 @@ final class StatusSender {
                 .journalStart(offeredFrom)
                 .diskWaitNs(self.disk.waitNs())
                 .gateways(self.gateways)
+                .warming(flag(self.warming))
                 .parcelsTaken(peer.parcelsTaken)
                 .parcelsArrived(peer.parcelsArrived)
                 .parcelLimit(self.journal.appendLimit() + parcelRoom)

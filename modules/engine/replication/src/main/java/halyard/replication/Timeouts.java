@@ -24,6 +24,16 @@ public record Timeouts(long takeoverNs) {
         return paceNs() / 4;
     }
 
+    /** A sequencer's thread that has taken no turn for this long is held up. */
+    long overdueNs() {
+        return paceNs() / 3;
+    }
+
+    /** How long its {@link Sentry} then speaks for it. Gateways keep their links a little longer. */
+    long heldUpNs() {
+        return paceNs() * 4;
+    }
+
     /** Between the questions that keepers of pledges get. */
     long keeperBeatNs() {
         return paceNs() * 2;

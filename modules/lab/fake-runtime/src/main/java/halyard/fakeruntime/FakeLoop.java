@@ -164,9 +164,14 @@ public final class FakeLoop implements Loop {
         }
     }
 
+    /** Holds up this loop alone, as a withheld core would. Its workers and the loops that it has spawned go on. */
+    public void stall(long ns) {
+        busyUntilNs = Math.max(busyUntilNs, world.nowNs() + ns);
+    }
+
     /** Holds up the loops that this one has spawned, as a long task or a busy core would. This one goes on. */
     public void stallSpawned(long ns) {
-        spawned.forEach(loop -> loop.busyUntilNs = Math.max(loop.busyUntilNs, world.nowNs() + ns));
+        spawned.forEach(loop -> loop.stall(ns));
     }
 
     /** Call it before the start, for a process that runs on the same machine as an earlier one, with no reboot between. */

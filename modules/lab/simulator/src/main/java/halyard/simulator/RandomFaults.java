@@ -32,6 +32,7 @@ final class RandomFaults {
         CONGESTION,
         SLOW_MATCHER,
         STALLED_MATCHER,
+        STALLED_SEQUENCER,
         ISOLATE,
         CUT,
         ONE_WAY_CUT,
@@ -280,6 +281,7 @@ final class RandomFaults {
                         () -> loop.setSendWindow(Integer.MAX_VALUE));
             case SLOW_MATCHER -> lasting(() -> loop.setSlowness(random.nextInt(10, 3000)), () -> loop.setSlowness(1));
             case STALLED_MATCHER -> loop.stallSpawned(random.nextLong(1, 1L << random.nextInt(20, 31)));
+            case STALLED_SEQUENCER -> loop.stall(random.nextLong(1, 1L << random.nextInt(26, 31)));
             case ISOLATE -> lasting(() -> network.isolate(zone), network::heal);
             case CUT -> network.cut(zone, other);
             case ONE_WAY_CUT -> lasting(() -> network.block(other, zone), () -> network.unblock(other, zone));

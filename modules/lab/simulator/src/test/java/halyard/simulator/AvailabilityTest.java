@@ -153,6 +153,19 @@ final class AvailabilityTest extends Scenario {
     }
 
     @Test
+    void aShardReturnsHomeOnlyOnceItsEngineIsWarm() {
+        restart(north);
+        north.replica().setWarming(true);
+        trade(south, 1);
+
+        world.runFor(10 * SECOND);
+        assertThat(south.isIn(Phase.PRIMARY)).isTrue();
+
+        north.replica().setWarming(false);
+        runUntil("the return", 6 * SECOND, () -> north.isIn(Phase.PRIMARY));
+    }
+
+    @Test
     void aShardReturnsHomeOnlyOnceTheGatewaysReachIt() {
         north.loop().pause();
         trade(south, 1);

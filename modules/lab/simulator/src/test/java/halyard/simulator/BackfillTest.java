@@ -167,7 +167,7 @@ final class BackfillTest extends Scenario {
     void anotherEmptiedReplicaCopiesFromThePeerThatHasAll() {
         emptyAndSlowItsBackfill(north);
         restartWith(west, FakeDisk::wipe);
-        west.loop().setSlowness(2000); // So that it hears both peers in one turn, and has a choice.
+        west.loop().stall(300 * MS); // So that it hears both peers in one turn, and has a choice.
         runUntilLogged(west, "copies a checkpoint");
 
         assertThat(log)

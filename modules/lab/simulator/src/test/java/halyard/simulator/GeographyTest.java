@@ -54,7 +54,9 @@ final class GeographyTest extends Scenario {
     void theFarSiteDialsLanesToThePeersThatComeAfterIt() {
         SimulatedReplica far = venue.replica(Site.NORTH, 0);
 
-        assertThat(far.loop().linksTo(south.engine.node.address())).isGreaterThan(8);
-        assertThat(south.loop().linksTo(west.engine.node.address())).isEqualTo(1);
+        assertThat(far.loop().linksTo(south.engine.node.address())).isGreaterThan(9);
+        assertThat(south.loop().linksTo(west.engine.node.address()))
+                .as("the link, and its sentry's")
+                .isEqualTo(2);
     }
 }
