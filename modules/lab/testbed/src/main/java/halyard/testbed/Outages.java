@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
 final class Outages {
     static final long TAKEOVER_NS = 2 * Trial.SECOND_NS;
     /** Rows that were on their way are the fault's too, and a window starts only with the timeline's next slice. */
-    private static final long LEAD_NS = Trial.SECOND_NS / 2;
+    static final long LEAD_NS = Trial.SECOND_NS / 2;
 
     record Outage(long fromNs, long toNs) {
         Window whole(LoadReport report) {

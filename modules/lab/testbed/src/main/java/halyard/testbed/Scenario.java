@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A named failure on real processes. Each kind has its full size: how long its fault or spike lasts, and how often. */
 public enum Scenario {
     SITE_LOSS(5, 20, SiteLoss::new),
+    STORM_LOSS(9, 1, StormLoss::new),
     TRADING_DAY(10, 1, TradingDay::new),
     CROWD(10, 1, Crowd::new),
     CRASH_WITHOUT_SITE(3, 5, CrashWithoutSite::new),
@@ -38,6 +39,7 @@ public enum Scenario {
     MARKET_DATA(8, 1, MarketDataTrial::new),
     PIPELINING(5, 1, Pipelining::new),
     LATE_FIX_CANCELS(1, 1, (trial, size) -> new LateFixCancels(trial)),
+    STARVED(10, 1, Starved::new),
     STEADY(1_800, 1, Steady::new);
 
     public final int fullSeconds;

@@ -17,6 +17,7 @@ final class SiteLoss implements Scenario.Script {
     private final ScenarioSize size;
     private final Outages kills = new Outages();
     private final Outages slowdowns = new Outages();
+    private final List<Outages.Outage> returns = new ArrayList<>();
     private final List<Double> rejoinSeconds = new ArrayList<>();
 
     SiteLoss(Trial trial, ScenarioSize size) {
@@ -42,7 +43,9 @@ final class SiteLoss implements Scenario.Script {
                 trial.cluster.kill(size.site().toString());
                 kills.sitOut(load, killNs, size.seconds());
                 load.say("start " + size.site());
+                long startNs = load.elapsedNs();
                 rejoinSeconds.add(trial.mend(load));
+                returns.add(new Outages.Outage(startNs, load.elapsedNs() - Outages.LEAD_NS));
             }
             load.stop();
         });
@@ -65,6 +68,11 @@ final class SiteLoss implements Scenario.Script {
                 "rejected with two sites, worst, %",
                 Scorecard.worst(kills.each(kill -> kill.afterTakeover(report).rejectedPercent())), 0.01);
         card.atMost("rejected outside the takeovers, %", kills.rejectedPercentOutsideTakeovers(report), 0.01);
+        card.requireNone(
+                "rejected while " + size.site() + " comes back",
+                returns.stream()
+                        .mapToLong(each -> report.window(each.fromNs(), each.toNs()).rejected())
+                        .sum());
         card.show("longest ack gap of the whole run, ms", report.longestAckGapMs());
         card.show(
                 "from a start to serving, worst, s",
@@ -89,7 +97,7 @@ final class SiteLoss implements Scenario.Script {
                 && trial.cluster.link(Site.NORTH, Site.SOUTH).roundTripMs() <= ClusterPlan.NEAR_MS;
         card.noteEach("Ack gap of each kill of " + size.site() + ", ms", gaps);
         card.atMost("ack gap, median, ms", Scorecard.median(gaps), usualLinks ? 200 : 2_000);
-        card.atMost("ack gap, worst, ms", Scorecard.worst(gaps), usualLinks ? 300 : 2_000);
+        card.requireAtMost("ack gap, worst, ms", Scorecard.worst(gaps), usualLinks ? 300 : 2_000);
         card.atMost(
                 "in a takeover: slowest reject, ms",
                 Scorecard.worst(kills.each(kill -> slowestRejectMs(kill.takeover(report)))),
