@@ -23,6 +23,7 @@ final class EventStream {
     private final Link link;
     private final Replies replies;
     private final Queries queries;
+    private final CatchUpTurns<EventStream> turns;
     private final PageCallback onPage = this::onPage;
     private long cursor = STOPPED;
     private long upTo = Long.MAX_VALUE;
@@ -33,7 +34,8 @@ final class EventStream {
     /** This rest was broken for nothing, as by a FIX mark. A crowd makes thousands a second. */
     private boolean restsDeeply;
 
-    EventStream(History history, Link link, Replies replies, Queries queries) {
+    EventStream(History history, Link link, Replies replies, Queries queries, CatchUpTurns<EventStream> turns) {
+        this.turns = turns;
         this.history = history;
         recent = history::readRecent;
         this.link = link;
@@ -93,6 +95,9 @@ final class EventStream {
         }
         if (link.backlog() > MAX_BACKLOG) {
             return nowNs + BACKLOG_RETRY_NS;
+        }
+        if (!turns.admits(this, end() - cursor)) {
+            return nowNs;
         }
         int sent = replies.recentEvents(recent, cursor, (int) Math.min(MAX_MESSAGE, end() - cursor));
         if (sent > 0) {

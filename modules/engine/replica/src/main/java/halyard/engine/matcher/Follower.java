@@ -48,13 +48,14 @@ final class Follower {
             Checkpoints checkpoints,
             EventFanOut eventFanOut,
             ExcerptReads excerptReads,
+            CatchUpTurns<EventStream> catchUpTurns,
             RelayedLink link) {
         this.parts = parts;
         this.eventFanOut = eventFanOut;
         this.link = link;
         replies = new Replies(link);
         queries = new Queries(parts, excerptReads, replies);
-        events = new EventStream(parts.history(), link, replies, queries);
+        events = new EventStream(parts.history(), link, replies, queries, catchUpTurns);
         checkpoint = new CheckpointSender(parts, checkpoints, replies);
         index = new IndexSender(parts, replies);
     }

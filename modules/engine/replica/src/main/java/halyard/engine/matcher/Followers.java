@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A matcher's {@link Follower}s. A turn visits only those that are awake, so it costs the same however many others there are. */
 final class Followers {
+    /** More than a burst or a large sweep leaves a live stream behind. */
+    private static final int FAR_BEHIND_CHUNKS = 32;
+
     private final MatcherParts parts;
     private final ShardMatcher matcher;
     private final Checkpoints checkpoints;
@@ -21,6 +24,7 @@ final class Followers {
     /** These want no topic. They are woken together, when the rest is over or something may concern everyone. */
     private final List<Follower> resting = new ArrayList<>();
 
+    private final CatchUpTurns<EventStream> catchUpTurns;
     private long restEndsNs = Long.MAX_VALUE;
 
     // As they were when nothing last concerned those that rest.
@@ -32,10 +36,11 @@ final class Followers {
         this.checkpoints = checkpoints;
         this.excerptReads = excerptReads;
         matcher = parts.matcher();
+        catchUpTurns = new CatchUpTurns<>((long) FAR_BEHIND_CHUNKS * parts.settings().chunkBytes());
     }
 
     void open(RelayedLink link) {
-        byLink.put(link.id, new Follower(parts, checkpoints, matcher.eventFanOut(), excerptReads, link));
+        byLink.put(link.id, new Follower(parts, checkpoints, matcher.eventFanOut(), excerptReads, catchUpTurns, link));
     }
 
     void close(RelayedLink link) {
@@ -85,6 +90,7 @@ final class Followers {
 
     /** Does what is off the ack path, just after a {@link #publish}. Returns whether more could be done at once. */
     boolean work(long nowNs) {
+        catchUpTurns.onTurnEnded();
         boolean more = false;
         for (int i = awake.size() - 1; i >= 0; i--) {
             Follower follower = awake.get(i);
