@@ -170,7 +170,9 @@ final class SlowLinkTest extends Scenario {
         takeTheDetour();
         longestPauseWhileTrading(north, 500 * MS); // So that the journal is trimmed while South's disk is slow.
         slowSyncs(south, 3 * SECOND);
-        longestPauseWhileTrading(north, SECOND);
+        for (int step = 0; step < 200 && timesLogged("copies a checkpoint from west") == 0; step++) {
+            longestPauseWhileTrading(north, 10 * MS);
+        }
         west.loop().setWorkerLatency("checkpoint", 15 * SECOND, 15 * SECOND);
         longestPauseWhileTrading(north, 2 * SECOND);
         assertThat(timesLogged("copies a checkpoint from west")).isOne();
