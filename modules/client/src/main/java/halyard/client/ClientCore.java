@@ -80,7 +80,8 @@ public final class ClientCore implements Duty {
         queries = new Queries(
                 loop, settings, patience, () -> --lastRequest, submissions.overtaking(), listing::isUnconfirmed);
         feed = new FeedSubscription(loop, () -> --lastRequest);
-        finder = new GatewayFinder(loop, settings, reports::cursors, reports.exposure, submissions.intermission(), new Session());
+        finder = new GatewayFinder(
+                loop, settings, reports::cursors, reports.exposure, submissions.intermission(), new Session());
     }
 
     /**

@@ -56,7 +56,8 @@ public final class EngineProcess {
                     .toList();
             for (Running each : running) {
                 each.loop.execute(() -> each.replica.setWarming(true));
-                var unusedStep = warmUp.whenCompleteAsync((unusedResult, unusedFailure) -> each.replica.setWarming(false), each.loop::execute);
+                var unusedStep = warmUp.whenCompleteAsync(
+                        (unusedResult, unusedFailure) -> each.replica.setWarming(false), each.loop::execute);
             }
             watch.listen(changed -> running.forEach(each -> {
                 each.replica.files().follow(changed);

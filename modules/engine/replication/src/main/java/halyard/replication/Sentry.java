@@ -29,7 +29,9 @@ public final class Sentry {
     /** Call it on the sequencer's thread, with all of that thread's replicas. */
     public static Sentry post(Loop loop, Timeouts timeouts, List<Replication> replicas) {
         var sentry = new Sentry(
-                timeouts, replicas.stream().flatMap(each -> each.sentryLinks().stream()).toList(), loop.nanoTime());
+                timeouts,
+                replicas.stream().flatMap(each -> each.sentryLinks().stream()).toList(),
+                loop.nanoTime());
         loop.spawn("sentry", sentry::dutyOn);
         return sentry;
     }

@@ -71,7 +71,8 @@ final class SiteLoss implements Scenario.Script {
         card.requireNone(
                 "rejected while " + size.site() + " comes back",
                 returns.stream()
-                        .mapToLong(each -> report.window(each.fromNs(), each.toNs()).rejected())
+                        .mapToLong(each ->
+                                report.window(each.fromNs(), each.toNs()).rejected())
                         .sum());
         card.show("longest ack gap of the whole run, ms", report.longestAckGapMs());
         card.show(

@@ -36,7 +36,8 @@ final class Followers {
         this.checkpoints = checkpoints;
         this.excerptReads = excerptReads;
         matcher = parts.matcher();
-        catchUpTurns = new CatchUpTurns<>((long) FAR_BEHIND_CHUNKS * parts.settings().chunkBytes());
+        catchUpTurns =
+                new CatchUpTurns<>((long) FAR_BEHIND_CHUNKS * parts.settings().chunkBytes());
     }
 
     void open(RelayedLink link) {

@@ -1,0 +1,64 @@
+# A site's loss and return at the peak
+
+## The problem
+
+North's return at the peak rejected 34,000 rows, and acks stopped for 240 to 420 ms at its loss, where 0.2.0 had 160 to 210. All runs below are `halyard load` at 400,000/s on a default cluster of 32 vCPUs, with North killed and started again, and no check.
+
+## The gap
+
+We suspected the lanes to West and the resting links. Neither is on the path: the link to West is already open, and South's gateways turn to the new primary 2 ms after its proposal. One trace each, on the hot shard, in ms:
+
+| step | least | no steal | 3 cores stolen |
+| --- | ---: | ---: | ---: |
+| the silence | 120 | 120 | 121 |
+| South syncs its promise, and proposes | | 2 | 2 |
+| to West and back, with its syncs and its 1 ms beat | 70 | 76 | 85 |
+| South syncs what it held back | | 2 | 19 |
+| matching, the gateway and the client | | 4 | 29 |
+| **the load's ack gap** | **190** | **205** | **255** |
+
+So nothing had become slower. Each step needs a thread to wake, and a busy host delays them all. The hot and the calm shard had 202 to 222 ms in three calm runs. Nothing was changed; [the floor's own parts](takeover.md#why-the-gap-stays-near-200-ms) stand.
+
+## Where a return's rejects came from
+
+A throwaway build logged the caller of every 256th reject. Up to 6 cores were stolen in this run.
+
+| rows | cause | now |
+| ---: | --- | --- |
+| 6,900 | North's four warm-ups took 13 to 15 cores of the one machine, and South's threads waited as long as they ran. | A local node warms up on its own site's cores. |
+| 23,400 | On that full machine, South's matchers took 185 ms over the turn in which North's gateways first followed them. It was little work: 50 ms of CPU over four matchers, in another run. | The same. |
+| 3,700 | The library dropped its connection to go home. It rejected calls until the next logon, and those that passed an order in doubt. | It drains first; see below. |
+
+In a second run, with no steal and the library changed, the return rejected 97 rows. A shard had gone home to an engine that was still warming up. Such an engine now says so in its status, and the 4.8 s count from the warm-up's end.
+It still takes over when it must.
+
+### Going home
+
+| option | verdict |
+| --- | --- |
+| Log on at the new gateway first | Not built. Two connections would deliver the same reports, and orders on the old one would be fenced while under way. |
+| Wait for a lull | Not built. A busy session has none. |
+| **Hold new calls, let the old gateway answer, and then move** (`Intermission`) | Chosen. Calls wait for one ack and one logon, and for 250 ms at most. |
+
+A move that a fault forces [still rejects](bugs/known-30-site-loss-rejects-elsewhere.md). The Python client doesn't go home by itself.
+
+### Streams that are far behind
+
+On [separate machines](machines.md), South's gateways shed 8% for 1.2 s when a cut of North ended. North's gateways followed from 20 s back, and each of their links was sent 128 KB after every 4 KB of matching, so the matchers' turns took up to 92 ms.
+Streams that are over 4 MB behind now share one message a turn (`CatchUpTurns`). A fixed share of the time was not built, since it would leave an idle matcher idle. This change was not timed.
+
+## Storms
+
+North was killed just before each storm, once each, with no steal.
+
+| | ack gap, ms | last row rejected, s after the kill | p99 of each 100 ms in the rest of the storm, ms |
+| --- | ---: | ---: | --- |
+| `cancel-storm` | 222 | 0.3 | 73 to 84 |
+| `resubmit-storm` | 212 | 0.3 | 74 to 96, with the generator up to 15 ms late at p99 |
+
+The new gateway had already ended [the shedding](storms.md). The storm of resubmissions still misses a p99 of 80 ms. `halyard scenario storm-loss` plays both.
+
+## A crowd: not built
+
+In one run of `scenario crowd`, 10,000 sessions could all trade 738 ms after North froze, and 761 ms after one of its gateways did. The aim is 500. The library waits 305 ms for the silence, and gives the site's other gateway 50.
+The other 380 ms are logons, and were not traced. They did not grow when twice as many sessions moved to twice as many gateways. A spare connection would save the 50 and the dial, so it would not reach the aim unless it also ended the silence sooner.
