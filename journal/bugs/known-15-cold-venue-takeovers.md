@@ -32,8 +32,8 @@ Most of those were [lookups of resubmissions](resubmissions-bury-the-venue.md), 
 Every 10 ms of a long turn, the thread repeats the statuses that are overdue, to the peers and gateways of all its shards (`Pulse`). The work itself drives that, so a thread that is stuck is replaced as before.
 Lookups now have flow control. The same load then caused no takeover and no handover.
 
-A thread that gets no core for a whole takeover timeout is still replaced. Its peers can't tell that from a frozen process.
-Twelve nodes on two cores, at 10,000 actions a second, still had five such elections in 12 minutes. In one, a single group of attempts seems to have taken 0.7 s; the others were not traced. Heartbeats from a thread of their own were not tried.
+Before [the sentry](../starvation.md), a thread that got no core for a whole takeover timeout was still replaced. Now that takes 0.6 s, or a stall of the whole process.
+Without it, twelve nodes on two cores, at 10,000 actions a second, still had five such elections in 12 minutes. In one, a single group of attempts seems to have taken 0.7 s; the others were not traced.
 And a primary whose matcher is four timeouts behind still hands over to a peer that keeps up. That happened once, on a cold and starved cluster with the timeout of a large one, and stopped acks for 225 ms.
 
 ## Cost
@@ -42,4 +42,4 @@ One more reading of the clock for each frame, group of attempts and held attempt
 
 ## Test
 
-`LongTurnTest`, in which the other sites run on while the primary is inside one turn.
+`LongTurnTest`, in which the other sites run on while the primary is inside one turn, and `StarvedSequencerTest`.
