@@ -1,6 +1,6 @@
 # Bugs by family
 
-Each page says who found a bug, its cause, its fix and what that cost. The README lists those that are [still open](../../README.md#known-issues).
+Each page says who found a bug, its cause, its fix and what that cost. The [README](../../README.md#known-issues) and [the manual](../../docs/limits.md#known-issues) list those that are still open.
 A model sorted them by cause. A dagger marks a bug that an earlier fix caused or left.
 
 ## Which order an amendment names
