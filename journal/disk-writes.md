@@ -85,3 +85,33 @@ The commit "Keep the two experiments on a sync's time" has the switches of both 
 | **Link to a folder with a random name.** | No other device has that name. It includes the data folder's birth time, so a copy of the folder copies the log, and an empty one leaves the old log alone. |
 
 Its gain is not measured, since the machine has one disk.
+
+## A gap between the log's writes
+
+With quicker turns and a quick disk, the two near logs were written 16,000 times a second even in normal load, mostly with padding. A spike took 540 to over 640 bytes an action.
+So a log's writer was made to leave a gap after the start of its last write. The variants switched every 200 ms in one run of 28 s at 400,000/s. Latencies are medians over slices of 100 ms, in ms.
+
+| gap | p50 | p99 | flushes for 1,000 actions | matchers' cores |
+| --- | ---: | ---: | ---: | ---: |
+| none | 2.41 | 3.00 | 79 | 2.40 |
+| **150 µs** | 2.45 | 3.02 | 36 | 2.11 |
+| 300 µs | 2.56 | 3.13 | 20 | 1.98 |
+| 300 µs, or until a block is nearly full | 2.49 | 3.04 | 31 | 2.06 |
+
+Each flush that is spared saves about 4 KB, so 150 µs saves about 170 bytes an action on that disk, and nothing on one whose write takes longer. At 1 million/s the variants were within the noise.
+
+The same run skipped the segments' writes in half of its slices. That quarter of all bytes was worth 0.02 ms of the p50, and 0.05 of the p99.
+The commit "Keep the experiment on gaps between the commit log's writes" has both switches.
+
+### Why 300 bytes is missed
+
+| bytes an action, over three sites | 400,000/s | 1 million/s of UUIDs |
+| --- | ---: | ---: |
+| commit log | 165 | 105 |
+| segments | 133 | about 130 |
+| event log | 178 | 179 |
+| index and checkpoints | 46 | 64 |
+| **all** | 522 | about 480 |
+
+Segments, events and index alone are over 350. They have grown because batches are smaller: each has 220 bytes of headers over all sites, and holds about four actions.
+So 300 needs both of the new formats [above](#the-bytes), and fuller batches. At the peak that would gain under 0.1 ms. It matters from about 1 million/s, where [one disk falls behind](disk-stalls.md#a-disk-that-falls-behind) three sites.
