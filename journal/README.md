@@ -18,6 +18,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [attempt-tags](attempt-tags.md) | Knowing whose attempt an event came of. |
 | [commit-log](commit-log.md) | One write for all of a node's journals. |
 | [disk-writes](disk-writes.md) | The disk's bytes, a sync's time, and a device for the journal. |
+| [disk-stalls](disk-stalls.md) | What a sync waits behind, and which flows fill the disk. |
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
 | [lagging-ranges](lagging-ranges.md) | What the index may put off in a spike. |
 | [rebuild](rebuild.md) | Restarts and rebuilds at any age, and what an aged venue measured. |
