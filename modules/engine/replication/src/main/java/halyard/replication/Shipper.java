@@ -17,6 +17,7 @@ final class Shipper {
     static final int HEADER_LENGTH =
             MessageHeaderEncoder.ENCODED_LENGTH + EntriesEncoder.BLOCK_LENGTH + EntriesEncoder.batchesHeaderLength();
 
+    private final Standing self;
     private final Journal journal;
     private final Bookmark cursor;
     private final Peer peer;
@@ -31,6 +32,7 @@ final class Shipper {
     private Stream stream = Stream.NONE;
     private int epoch;
     private int rewinds;
+    private boolean hasDropped;
     /** What lies before this is final, and goes by the lanes. */
     private long bulkEnd;
 
@@ -40,6 +42,7 @@ final class Shipper {
 
     Shipper(Standing self, Peer peer, Timeouts timeouts, Parcels parcels, BacklogMemory backlogs) {
         this.timeouts = timeouts;
+        this.self = self;
         this.peer = peer;
         journal = self.journal;
         this.parcels = parcels;
@@ -100,7 +103,8 @@ final class Shipper {
         long known = asked ? peer.said.received() : peer.said.knownFinal();
         boolean same = kind == stream && forEpoch == epoch;
         // Its first request only confirms a stream that is already on its way.
-        boolean rewound = asked && rewinds != 0 && rewinds != peer.said.rewinds();
+        boolean rewound = asked && (hasDropped || (rewinds != 0 && rewinds != peer.said.rewinds()));
+        hasDropped = !asked && same && (hasDropped || dropsBatchesOf(forEpoch));
         boolean onItsWay = peer.said.parcelsTaken() < peer.lanes.parcelsSent();
         if (!same || rewound || known != lastKnown || known >= cursor.offset() || onItsWay) {
             lastKnown = known;
@@ -120,6 +124,14 @@ final class Shipper {
         rewinds = asked ? peer.said.rewinds() : 0;
         stream = kind;
         epoch = forEpoch;
+    }
+
+    /** A backup on a {@link Detour} can't take the primary's batches until it has the start record. */
+    private boolean dropsBatchesOf(int ledEpoch) {
+        return stream == Stream.LEAD
+                && peer.follows(ledEpoch)
+                && peer.said.wanted() == Stream.NONE
+                && peer.said.journalEnd() < self.startRecordEnd;
     }
 
     /** Lanes open a round trip after their link. If none does, the link carries the backlog alone. */

@@ -8,6 +8,8 @@ import halyard.engine.ReplicaSettings;
 import halyard.orders.Action;
 import halyard.shardprotocol.sbe.Phase;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** South takes a detour before it has the epoch's start record, so it has to drop the batches that North sends. */
 final class LongDetourTest extends Scenario {
@@ -52,6 +54,16 @@ final class LongDetourTest extends Scenario {
         Action order = send(north, 1).get(0);
 
         runUntil("the ack", 500 * MS, () -> venue.ackOf(order) != null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 80})
+    void northSendsAgainAtOnceWhatSouthDroppedOnTheDetour(int laterMs) {
+        takeTheDetourFromFarBehind();
+        longestPauseWhileTrading(north, laterMs * MS);
+        network.heal();
+
+        runUntil("South to be level", 400 * MS, () -> journal(south).end() == journal(north).end());
     }
 
     private void takeTheDetourFromFarBehind() {
