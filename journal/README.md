@@ -42,6 +42,8 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The spike and a crowd, timed against release 0.3.0. |
 | [session-records](session-records.md) | Marks, names and last reports in the matched state, and what "from now" means. |
 | [storms](storms.md) | Where the rejects after a site's loss come from, and shedding that fed itself. |
+| [site-return](site-return.md) | The parts of the ack gap, and why a site's return rejected orders. |
+| [starvation](starvation.md) | Telling a sequencer that gets no core from a dead site. |
 | [catch-up](catch-up.md) | How thousands of sessions that come back share their passes over the history. |
 | [text-ports](text-ports.md) | FIX, WebSocket and HTTP under a crowd, and warm before they listen. |
 | [deadlines](deadlines.md) | One deadline for each request, in place of a clock in each layer. |

@@ -73,6 +73,7 @@ Behind a narrow link there, South lacked 410 KB and acks stopped for 1,284 ms. W
 - **Taking a detour's checkpoint only from the other backup.** The same hung disk stopped acks that way too. The primary is now the second choice.
 - **A vote that waits for the voter's whole journal to be synced.** Parcels kept coming behind the promise, so with syncs of 700 ms the election took 4.2 s, and in one story over 5. We first eased that story. A vote now names the journal as it was at the promise, and takes 1.4 s there.
 - **One growth of the gap.** A cold process took the detour after one stall of its own. With two it still happens, in two of six runs with no slow link. It costs traffic, and ends by itself.
+- **Taking a first request for a confirmation.** South drops North's batches on a detour until it has the start record. North took its next request to mean that they had come, and sent them again only after 480 ms. It now does at once.
 - **Believing a slow link's statuses.** They were seconds old, and promised batches that North had dropped, so South waited for ever. A detour now takes a checkpoint too.
 - **The prototype's rule,** which compared the two peers' statuses. A slow link with a short queue delivers fresh statuses and few batches.
 - **The load's own ack gap.** It read 1,105 ms for a stop of 1,389. The scenarios now go by the logs.

@@ -45,7 +45,7 @@ A move that a fault forces [still rejects](bugs/known-30-site-loss-rejects-elsew
 ### Streams that are far behind
 
 On [separate machines](machines.md), South's gateways shed 8% for 1.2 s when a cut of North ended. North's gateways followed from 20 s back, and each of their links was sent 128 KB after every 4 KB of matching, so the matchers' turns took up to 92 ms.
-Streams that are over 4 MB behind now share one message a turn (`CatchUpTurns`). A fixed share of the time was not built, since it would leave an idle matcher idle. This change was not timed.
+Streams that are over 4 MB behind now share one message a turn (`CatchUpTurns`). A fixed share of the time was not built, since it would leave an idle matcher idle. This change was not timed. A core with no reader now skips its gap, and that alone ended the shedding on those machines.
 
 ## Storms
 

@@ -63,7 +63,10 @@ final class LongDetourTest extends Scenario {
         longestPauseWhileTrading(north, laterMs * MS);
         network.heal();
 
-        runUntil("South to be level", 400 * MS, () -> journal(south).end() == journal(north).end());
+        runUntil(
+                "South to be level",
+                400 * MS,
+                () -> journal(south).end() == journal(north).end());
     }
 
     private void takeTheDetourFromFarBehind() {
