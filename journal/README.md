@@ -94,6 +94,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [crowd-tail](crowd-tail.md) | Where the tail of 10,000 sessions comes from, gaps between turns, and cores for a crowd. |
 | [uplink](uplink.md) | One set of links, credit and events for all of a gateway's threads, and what its hops cost. Since removed. |
 | [gateway-cores](gateway-cores.md) | Few threads for all protocols, each with its own links, and housekeeping from one tick. |
+| [first-load](first-load.md) | A warm-up that goes by counts, and ends when the compilers are quiet. |
 | [feed nodes](feed-nodes.md) | One log of the public feed for all of a node's threads, rounds of writes, and streams for people. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [text-simulator](text-simulator.md) | How FIX, HTTP and WebSocket came into the simulator, and what that found. |
