@@ -15,7 +15,7 @@ final class Checksum {
             long word = bytes.getLong(at);
             lanes = (lanes + (word & LOW_BYTES) + (word >>> Byte.SIZE & LOW_BYTES)) & LOW_BYTES;
         }
-        int sum = (int) (lanes * 0x0001000100010001L >>> 48);
+        int sum = (int) ((lanes * 0x0001000100010001L) >>> 48);
         for (; at < to; at++) {
             sum += bytes.getByte(at);
         }
