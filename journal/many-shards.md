@@ -54,3 +54,42 @@ A profile of 16 shards at 200,000/s, with shared threads, showed what else follo
 | Eight sequencers. | A crew has up to eight shards. |
 
 A strand that its trunk refused was at first dialled again at its own port, for peers with the old crews (`dcb92a58`). No such release can talk to this one, so it was taken out.
+
+## What a shard still costs
+
+**Sixteen shards are still dearer than four.** The threads, wake-ups and packets to gateways now follow the crews. But each shard that has work in a turn makes a batch of its own, and each stage pays for every batch.
+
+This is the venue of [`halyard costs`](costs.md), with no system calls, given 40 actions a turn. Two counts of shards took turns on one core, at a load average of about 130. Cells are the cost of an action, as a ratio to four shards'.
+
+| shards | gateways | North's sequencers | South's | North's matchers |
+| --- | ---: | ---: | ---: | ---: |
+| 2 | 0.81 | 0.71 | 0.68 | 0.74 |
+| 8 | 1.42 | 1.67 | 1.64 | 1.50 |
+| 16, in two runs | 2.10, 2.18 | 2.63, 2.69 | 2.60, 2.71 | 2.14, 2.22 |
+| 16, as a ratio to 16 before these changes | 0.95 | 0.92 | 0.89 | 0.97 |
+
+In a cluster the turns lengthen and absorb much of that. On one host, 20 minutes apart and in single runs, the spike's p50 / p99 was 2.89 / 7.9 with four shards before these changes, and 3.12 / 7.7 with 16 while the variants above took turns.
+The 16 took about 0.8 more cores in West, and 0.2 more in its relays.
+
+| an engine | 2 shards | 4 | 8 | 16 | 16, before |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| threads, most of them asleep | 92 | 126 | 198 | 342 | 337 |
+| memory in GB, on a machine of 128 | 3.1 | 4.2 | 6.4 | 6.9 to 7.7 | 7.5 |
+
+A shard also takes an equal part of its engine's memory budget, so with 16 the hot one has at most a quarter of the room for resting orders. And each batch has about 220 bytes of headers on the three sites' disks.
+
+## The default
+
+**It stays at four shards, in two crews.** On a calm host that gave a p50 / p99 of 2.45 / 3.0 at 400,000/s and 3.15 / 6.6 at 1 million/s, with no reject, in single runs of 13 s. Two shards are cheaper still, but [their hot matcher fills first](hot-shard.md).
+
+That choice rests on the table of costs. A series that was to compare 2, 4, 8 and 16 shards and crews of four, up to 2 million/s, was lost: its host withheld 1 to 7 cores, and every venue rejected orders at 1 million/s.
+With 16 shards a venue rejected more than with four or eight, but those runs also lost the most cores. 2 million/s has not been measured on a calm host.
+
+## What is left
+
+| idea | what it would cost |
+| --- | --- |
+| Seal a cool shard's batch only every few turns, or every 200 µs. | Its acks would wait for half of that. It is the only one that makes fewer batches. |
+| One message and one note of offsets for a whole crew. | Replication would no longer be each shard's own. |
+| Write to West every 4 ms from a crew of eight, since each shard has its own connection there. | West's acks would take 1.5 ms longer. Trunks in groups of four would not, but the lanes would have to stay apart. |
+| Share the memory budget by need. | A shard's capacity is now a number that its replicas agree on. |
