@@ -99,7 +99,8 @@ final class RecordFileSink implements BlockSink {
     }
 
     private void append(ByteBuffer bytes) throws IOException {
-        file.write(bytes.array(), bytes.position(), bytes.remaining());
+        int start = bytes.arrayOffset() + bytes.position();
+        file.write(bytes.array(), start, bytes.remaining());
         fileLength += bytes.remaining();
     }
 }
