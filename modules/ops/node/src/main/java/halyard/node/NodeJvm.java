@@ -85,15 +85,16 @@ public final class NodeJvm {
     /** For a node that shares the machine with the eleven others. */
     public static List<String> flagsInLocalCluster(NodeKind kind, Machine machine) {
         // A first spike must fit in the heap that was touched at the start, where there are cores to send one.
+        boolean warmsUp = machine.tuning(1).warmUpSeconds() > 0;
         int firstHeapDivisor = switch (kind) {
-            case GATEWAY -> machine.isSmall() ? 8 : 2;
-            case FEED -> machine.isSmall() ? 16 : 4;
+            case GATEWAY -> warmsUp ? 2 : 8;
+            case FEED -> warmsUp ? 4 : 16;
             case ENGINE, LINK -> 8;
         };
         List<String> flags = flags(
                 kind,
                 machine,
-                kind != NodeKind.LINK && machine.tuning(1).warmUpSeconds() > 0,
+                kind != NodeKind.LINK && warmsUp,
                 (machine.isTiny() ? 4 : 1) * firstHeapDivisor,
                 share(machine.memoryMb() / 32, 256, 2048),
                 (machine.memoryMb() - OTHER_NODES_MB) / Site.COUNT);
