@@ -31,6 +31,11 @@ public final class WarmUp {
     /** The first IDs are looked up on disk only in the fourth. */
     private static final int FEWEST_ROUNDS = 5;
 
+    /** No ack waits for a feed node. */
+    private static final int FEED_ROUNDS = 2;
+
+    private static final int TEXT_ROUNDS = 3;
+
     /** Of the compilers' work for one round. What they have left by then is rare code. */
     private static final long QUIET_MS = 500;
 
@@ -101,7 +106,15 @@ public final class WarmUp {
                     round.run();
                 }
                 compilers.awaitIdle(endNs);
+                if (kind == NodeKind.FEED && played == FEED_ROUNDS) {
+                    return true;
+                }
                 if (played >= FEWEST_ROUNDS && compilers.workedMs() - workedMs <= QUIET_MS) {
+                    // They come last, so that a slow machine's limit cuts them, and not the binary path's.
+                    for (int left = kind == NodeKind.GATEWAY ? TEXT_ROUNDS : 0; left > 0; left--) {
+                        WarmUpTextRound.play(scratch, flow, endNs - System.nanoTime());
+                        compilers.awaitIdle(endNs);
+                    }
                     return true;
                 }
             }

@@ -39,6 +39,10 @@ final class WarmUpClient extends SimpleChannelInboundHandler<ByteBuf> {
         return hasEnded || answers > 0;
     }
 
+    int unanswered() {
+        return hasEnded ? 0 : unanswered;
+    }
+
     int answers() {
         return answers;
     }

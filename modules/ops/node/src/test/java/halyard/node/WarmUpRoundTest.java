@@ -68,6 +68,19 @@ class WarmUpRoundTest implements AttemptObserver {
 
     @Test
     @Timeout(120)
+    void aTextRoundGivesEachPortThousandsOfAnswers() throws IOException {
+        try (var scratch = ScratchVenue.start(Security.NONE, TEXT)) {
+            var flow = new WarmUpFlow();
+            WarmUpRound.play(scratch, flow, this, TimeUnit.SECONDS.toNanos(60));
+
+            assertThat(WarmUpTextRound.play(scratch, flow, TimeUnit.SECONDS.toNanos(60)))
+                    .hasSize(3)
+                    .allMatch(count -> count > 5000);
+        }
+    }
+
+    @Test
+    @Timeout(120)
     void aRoundThatRunsOutOfTimeSaysSo() throws IOException {
         try (var scratch = ScratchVenue.start(Security.NONE, Set.of())) {
             assertThatThrownBy(() -> WarmUpRound.play(scratch, new WarmUpFlow(), this, 0))
