@@ -45,7 +45,7 @@ Two runs of c8822d8b and two of the new code, side by side on a busy machine. Tr
 | A turn's reports on a connection were already one write, but of a 32 KB buffer, through Netty's pipeline and with a promise. | The buffer starts at 1 KB, and goes straight to a plain socket (`PlainSocket`). A WebSocket's does too. |
 | Each order took a lock of all the gateway's cores three times. | A session takes places for eight orders at once. |
 | Jackson's generator wrote JSON, with a lookup for each name. | `JsonOut` writes in place, and leaves Jackson the values that need escapes. |
-| FIX had a seventh of each warm-up round, too few calls for the optimizing compiler. | A gateway ends its warm-up with rounds of text alone. |
+| The warm-up's FIX and WebSocket clients had one session number, so one could be logged out at its first answer. The other had a seventh of each round. | Each has its own, and a gateway ends its warm-up with rounds of text alone. |
 
 The changes to reading and writing were timed only together. The warm-up was timed by itself, below.
 
@@ -64,7 +64,7 @@ Artio's codecs are as lean, but are generated for each message type and have the
 | with four text rounds amid the warm-up, first load | 200,000 | 3.5 | 17 | 0 | 1.7 | 5.9, 4.0, 0.3 |
 
 Each is one run. In the third, the first three seconds were the tail. For the second half of the last, the order cores could use every core, as below.
-The text rounds were then cut to three, and moved behind the binary ones, since a slow machine reaches the warm-up's limit. There FIX starts cold.
+The text rounds were then cut to three, and moved behind the binary ones, since a slow machine reaches the warm-up's limit. There FIX has only its share of those. The shared session was found after these runs, by the new rounds' test.
 
 The run with `--record` passed `check`. Its two subscribers of the whole feed took another 1.4 cores of the gateways.
 

@@ -189,8 +189,9 @@ public final class ScratchVenue implements AutoCloseable {
         }
     }
 
+    /** Each port has a session of its own, or one's client would take it from the other's. */
     private List<WarmUpScript> scriptsOf(TextAdapter adapter, int session) {
-        return adapter.warmUpScripts(KEY, session).stream()
+        return adapter.warmUpScripts(KEY, session * adapters.size() + adapters.indexOf(adapter)).stream()
                 .filter(script -> hasShard || script.playsWithoutShards())
                 .toList();
     }
