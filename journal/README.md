@@ -45,6 +45,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [site-return](site-return.md) | The parts of the ack gap, and why a site's return rejected orders. |
 | [starvation](starvation.md) | Telling a sequencer that gets no core from a dead site. |
 | [catch-up](catch-up.md) | How thousands of sessions that come back share their passes over the history. |
+| [fix-cost](fix-cost.md) | What an action costs over FIX and WebSocket, and reading and writing in place. |
 | [text-ports](text-ports.md) | FIX, WebSocket and HTTP under a crowd, and warm before they listen. |
 | [deadlines](deadlines.md) | One deadline for each request, in place of a clock in each layer. |
 | [reports-from-the-journal](reports-from-the-journal.md) | A report is the same for every reader: unknown orders, old events, withdrawn accounts and rejected reports. |

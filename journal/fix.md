@@ -50,7 +50,7 @@ A cancel's OrigClOrdID may name a replace. Looking that ID up returns the stored
 
 ## The engine
 
-Philadelphia parses, checks and frames messages, on the adapter's own loop. Its session layer is not used: it fills over every message in a
+Until [0.5.0](fix-cost.md), Philadelphia parsed, checked and framed messages, on the adapter's own loop. Its session layer is not used: it fills over every message in a
 ResendRequest, which would lose reports, and hides the Heartbeats that are our receipts. Its parser trusts BodyLength, so it gets one measured
 message at a time. QuickFIX/J, with its own threads and message store, is the test client.
 

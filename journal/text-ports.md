@@ -3,7 +3,7 @@
 ## The problem
 
 The aim was 200,000 actions a second from 2,000 sessions over FIX or WebSocket, and 50,000 over HTTP, with a p99 under 15 ms, on a default local cluster that has just started.
-In 0.2.0 a cold FIX port rejected 39% of 100,000 a second, and a cold WebSocket port 16%. **The aim has not been met.**
+In 0.2.0 a cold FIX port rejected 39% of 100,000 a second, and a cold WebSocket port 16%. **The aim was not met here.** FIX [came near it later](fix-cost.md).
 
 ## Warm-up
 
