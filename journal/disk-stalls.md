@@ -69,5 +69,7 @@ Keeping files open, and stopping at an order's ending when only its state is ask
 
 ## Not done
 
+The priority, the trickled candles and records, and the waiting pieces have not been timed in a cluster.
+
 On machines with fresh memory, a third of the history's threads' time is the kernel clearing new pages of its cache. Direct writes would save that.
 But no ack waits for those threads, and the indexer, old cancels and peers that catch up all read those pages.
