@@ -4,6 +4,7 @@ import halyard.client.AttemptObserver;
 import halyard.client.ClientCore;
 import halyard.client.ClientListener;
 import halyard.client.ClientSettings;
+import halyard.client.Cursors;
 import halyard.client.Failure;
 import halyard.client.GatewayAddress;
 import halyard.client.Reply;
@@ -23,13 +24,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One round of trading on a {@link ScratchVenue}, with an auction, a handover, queries and a burst in it. It keeps only a few
+ * One round of trading on a {@link ScratchVenue}, with an auction, a handover, a late logon, queries and a burst in it. It keeps only a few
  * actions under way. Code that runs once a turn then gets its thousands of calls however slow the machine is, and the cores are
  * left to the compiler.
  */
 final class WarmUpRound implements Duty {
     private static final int WINDOW = 12;
     private static final int HANDOVER_AT = 4000;
+    private static final int LATE_LOGON_AT = 10_000;
     private static final int BURST_AT = 12_000;
     /** More than a gateway may have in flight, so that its queue is used. */
     private static final int BURST = 4000;
@@ -39,6 +41,7 @@ final class WarmUpRound implements Duty {
     private static final long MS = 1_000_000;
     private static final long PATIENCE_NS = 3000 * MS;
 
+    private final Loop loop;
     private final ScratchVenue scratch;
     private final WarmUpFlow flow;
     private final CompletableFuture<List<Integer>> done;
@@ -49,6 +52,7 @@ final class WarmUpRound implements Duty {
 
     private final List<ClientCore> clients = new ArrayList<>();
     private final List<WarmUpClient> textClients;
+    private Cursors firstCursors = Cursors.NONE;
     private boolean started;
     private int sent;
 
@@ -58,6 +62,7 @@ final class WarmUpRound implements Duty {
             WarmUpFlow flow,
             AttemptObserver observer,
             CompletableFuture<List<Integer>> done) {
+        this.loop = loop;
         this.scratch = scratch;
         this.flow = flow;
         this.done = done;
@@ -110,8 +115,12 @@ final class WarmUpRound implements Duty {
         }
         for (; sent < ACTIONS && (room > 0 || sent > BURST_AT); room--) {
             switch (sent) {
-                case 0 -> scratch.command(WarmUpMarket.controls());
+                case 0 -> {
+                    firstCursors = traders.get(1).reportCursors();
+                    scratch.command(WarmUpMarket.controls());
+                }
                 case HANDOVER_AT -> scratch.handOver();
+                case LATE_LOGON_AT -> logOnLate();
                 case BURST_AT -> ask(traders.get(0));
                 default -> {}
             }
@@ -143,6 +152,15 @@ final class WarmUpRound implements Duty {
                 && textClients.get(port).submit(action, instrument, resubmission);
     }
 
+    /** The other gateway has none of the shared session's reports, so a replica must cut them from its history. */
+    private void logOnLate() {
+        ClientSettings settings = settingsOf(scratch.venue().gateways().get(1), 2, PATIENCE_NS);
+        var late = new ClientCore(
+                loop, settings.withCursors(firstCursors), new ClientListener() {}, AttemptObserver.NONE);
+        late.shareSession();
+        clients.add(late);
+    }
+
     private void ask(ClientCore client) {
         client.orderStatus(action.account, action.instrument, action.clientId, ignored());
         client.openOrders(action.account, 0, ignored());
@@ -152,14 +170,17 @@ final class WarmUpRound implements Duty {
 
     private static ClientCore connect(
             Loop loop, GatewayNode gateway, int session, long patienceNs, AttemptObserver observer) {
-        ClientSettings settings = ClientSettings.of(
+        return new ClientCore(loop, settingsOf(gateway, session, patienceNs), new ClientListener() {}, observer);
+    }
+
+    private static ClientSettings settingsOf(GatewayNode gateway, int session, long patienceNs) {
+        return ClientSettings.of(
                         List.of(new GatewayAddress(gateway.site(), gateway.address())),
                         gateway.site(),
                         ScratchVenue.KEY,
                         session)
                 .withPatienceNs(patienceNs)
                 .withSilenceNs(2 * PATIENCE_NS);
-        return new ClientCore(loop, settings, new ClientListener() {}, observer);
     }
 
     private static <T> Reply<T> ignored() {
