@@ -15,7 +15,7 @@ public final class EventBlock {
     public static final int HEADER_LENGTH = 32;
     public static final int MAX_LENGTH = 8192;
     /** The most history that an excerpt can stand for. */
-    static final int MAX_SPAN = Short.MAX_VALUE;
+    public static final int MAX_SPAN = Short.MAX_VALUE;
 
     private static final int CHECKSUM = 0;
     private static final int LENGTH = 4;

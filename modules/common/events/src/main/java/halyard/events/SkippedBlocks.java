@@ -26,11 +26,16 @@ public final class SkippedBlocks {
 
     /** The block must have only whole groups of actions. */
     public void add(DirectBuffer buffer, int block) {
+        add(buffer, block, block, EventBlock.span(buffer, block));
+    }
+
+    /** The same for all from one block to another, which are so much of the history. */
+    public void add(DirectBuffer buffer, int firstBlock, int lastBlock, int theirSpan) {
         if (span == 0) {
-            excerpt.putBytes(0, buffer, block, EventBlock.HEADER_LENGTH);
+            excerpt.putBytes(0, buffer, firstBlock, EventBlock.HEADER_LENGTH);
         }
-        span += EventBlock.span(buffer, block);
-        lastPosition = EventBlock.lastCompletePosition(buffer, block);
+        span += theirSpan;
+        lastPosition = EventBlock.lastCompletePosition(buffer, lastBlock);
     }
 
     /** Writes their excerpt and forgets them. Returns its length. */

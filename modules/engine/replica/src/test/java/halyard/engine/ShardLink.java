@@ -91,6 +91,7 @@ public final class ShardLink implements LinkHandler {
     boolean closed;
     public int orderStates;
     public int failedQueries;
+    long pagesEnd = -1;
     int ambiguous;
     long generation;
 
@@ -227,13 +228,14 @@ public final class ShardLink implements LinkHandler {
                 .limit());
     }
 
+    /** From the start, or from the end of the last page. */
     void readExcerpts(int topic) {
         byte[] topics = EncodedLists.<Integer>encode(List.of(topic), (each, to) -> to.writeWord(each, Integer.BYTES));
         send(frame -> new ReadExcerptsEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .request(0)
                 .position(1)
-                .historyOffset(-1)
+                .historyOffset(pagesEnd)
                 .putTopics(topics, 0, topics.length)
                 .limit());
     }
@@ -518,7 +520,12 @@ public final class ShardLink implements LinkHandler {
                 read(bytes);
             }
             case HistoryPageDecoder.TEMPLATE_ID -> {
-                new HistoryPageDecoder().wrapAndApplyHeader(frame, 0, in).wrapBlocks(bytes);
+                var page = new HistoryPageDecoder().wrapAndApplyHeader(frame, 0, in);
+                pagesEnd = page.historyOffset();
+                page.wrapBlocks(bytes);
+                for (int block = 0; block < bytes.capacity(); block += EventBlock.length(bytes, block)) {
+                    pagesEnd += EventBlock.span(bytes, block);
+                }
                 read(bytes);
             }
             case UndecidedDecoder.TEMPLATE_ID ->

@@ -15,13 +15,18 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers gateways' reads of history with only the topics that each names. A helper thread decodes and cuts, so the
- * matcher only copies. The latest pages are kept, since a crowd's workers all ask for the same ones.
+ * Answers gateways' reads of history with only the topics that each names. Helper threads decode and cut, so the
+ * matcher only copies. The latest pages are kept, since a crowd's workers all ask for the same ones, and the next are decoded
+ * meanwhile. See journal/catch-up.md.
  */
 final class ExcerptReads {
     private static final int PAGE_BYTES = 1 << 20;
     private static final int MAX_ANSWER_BYTES = 256 << 10;
     private static final int MAX_PAGES = 16;
+    private static final int HELPERS = 2;
+    /** So that many passes at once don't push out each other's pages before they are used. */
+    private static final int MAX_PAGES_AHEAD = 4;
+
     private static final long KEPT_NS = 2_000_000_000;
 
     /** @param endOffset no block from here on is sent */
@@ -35,15 +40,16 @@ final class ExcerptReads {
         }
     }
 
+    /** @param excerpts its thread's own */
+    private record Helper(Worker worker, UnsafeBuffer excerpts) {}
+
     private final MatcherParts parts;
     /** The least recently used is first. */
     private final ArrayDeque<IndexedPage> pages = new ArrayDeque<>();
 
     private final Map<Start, List<Read>> loading = new HashMap<>();
-    /** The helper thread's. */
-    private final UnsafeBuffer excerpts = new UnsafeBuffer();
-
-    private @Nullable Worker worker;
+    private final List<Helper> helpers = new ArrayList<>();
+    private int nextHelper;
     private int era;
     private long usedNs;
 
@@ -63,14 +69,24 @@ final class ExcerptReads {
                 return;
             }
         }
-        List<Read> waiting = loading.computeIfAbsent(start, absent -> new ArrayList<>());
-        waiting.add(read);
+        load(start).add(read);
+    }
+
+    /** Returns the reads that wait for the page. */
+    private List<Read> load(Start start) {
+        List<Read> underWay = loading.get(start);
+        if (underWay != null) {
+            return underWay;
+        }
+        List<Read> waiting = new ArrayList<>();
+        loading.put(start, waiting);
         PageCallback onPage = (offset, blocks, length) -> onLoaded(start, waiting, offset, blocks, length);
-        if (waiting.size() == 1 && start.offset < 0) {
+        if (start.offset < 0) {
             parts.history().readFrom(start.position, PAGE_BYTES, onPage);
-        } else if (waiting.size() == 1) {
+        } else {
             parts.history().read(start.offset, PAGE_BYTES, onPage);
         }
+        return waiting;
     }
 
     /** Gives the memory back when nobody reads. An operator's override may replace the end of the history. */
@@ -89,6 +105,12 @@ final class ExcerptReads {
             waiting.forEach(read -> read.answer.onPage(offset, blocks, length > 0 ? PageCallback.UNAVAILABLE : length));
         } else {
             page.load(offset, blocks, length);
+            page.helper = nextHelper;
+            nextHelper = (nextHelper + 1) % HELPERS;
+            page.isUnasked = waiting.isEmpty();
+            if (page.isUnasked) {
+                run(page, page::index, () -> {});
+            }
             waiting.forEach(read -> cut(page, 0, read));
         }
     }
@@ -97,28 +119,62 @@ final class ExcerptReads {
         return pages.size() < MAX_PAGES
                 ? new IndexedPage()
                 : pages.stream()
-                        .filter(page -> page.cutsUnderWay == 0)
+                        .filter(page -> page.jobsUnderWay == 0)
                         .findFirst()
                         .orElse(null);
     }
 
     private void cut(IndexedPage page, int block, Read read) {
-        if (worker == null) {
-            worker = parts.loop().worker("excerpts");
-            excerpts.wrap(new byte[MAX_ANSWER_BYTES]);
-        }
-        pages.remove(page);
-        pages.add(page);
-        page.cutsUnderWay++;
+        page.isUnasked = false;
+        UnsafeBuffer excerpts = helperOf(page).excerpts;
         var answer = new UnsafeBuffer();
-        worker.run(
+        run(
+                page,
                 () -> {
                     int length = page.cut(block, read.endOffset, Topic.coveredBy(read.topics), excerpts);
                     answer.wrap(Arrays.copyOf(excerpts.byteArray(), length));
                 },
-                () -> {
-                    page.cutsUnderWay--;
-                    read.answer.onPage(page.offsetOf(block), answer, answer.capacity());
-                });
+                () -> read.answer.onPage(page.offsetOf(block), answer, answer.capacity()));
+        if (read.start.offset >= 0) {
+            readAhead(page.endOffset(), read.endOffset);
+        }
+    }
+
+    /** Starts to load the first that is lacking of the next page for each helper. */
+    private void readAhead(long fromOffset, long endOffset) {
+        long offset = fromOffset;
+        for (int i = 0; i < HELPERS && offset + PAGE_BYTES <= endOffset; i++) {
+            IndexedPage next = pageWith(offset);
+            if (next == null) {
+                long ahead =
+                        loading.size() + pages.stream().filter(page -> page.isUnasked).count();
+                if (ahead < MAX_PAGES_AHEAD && !parts.history().isArchived(offset)) {
+                    load(new Start(0, offset));
+                }
+                return;
+            }
+            offset = next.endOffset();
+        }
+    }
+
+    private @Nullable IndexedPage pageWith(long offset) {
+        return pages.stream().filter(page -> page.includes(offset)).findFirst().orElse(null);
+    }
+
+    private void run(IndexedPage page, Runnable job, Runnable then) {
+        pages.remove(page);
+        pages.add(page);
+        page.jobsUnderWay++;
+        helperOf(page).worker.run(job, () -> {
+            page.jobsUnderWay--;
+            then.run();
+        });
+    }
+
+    private Helper helperOf(IndexedPage page) {
+        while (helpers.size() <= page.helper) {
+            helpers.add(new Helper(parts.loop().worker("excerpts"), new UnsafeBuffer(new byte[MAX_ANSWER_BYTES])));
+        }
+        return helpers.get(page.helper);
     }
 }
