@@ -36,6 +36,27 @@ The gateway's and the replica's changes were not timed apart.
 With worker pools on a quiet machine, 5,000 that were away for 30 s had their reports after 3.6 s at the median and 7.1 s at most, and 83,000 actions were rejected in the first two seconds.
 That run also read and decoded each next page ahead. An earlier one without that took 6.9 s, so it was not kept.
 
+## A second look
+
+On the new gateway, a log of each read showed that all six cores of a site move through the history together, and wait for the replica's one helper thread. Loading a page took 0.4 ms, decoding it 4, and each core's cut 0.6.
+For the first second, that code was not yet compiled. That is why reading ahead on the same thread had gained nothing.
+
+| change | by itself |
+| --- | --- |
+| A filter of bits before the set of topics | Probing was two thirds of the helper's profile. With the next row, its threads took 1.7 cores in the first second, against 3.8. Catching up was no quicker. |
+| [A crowd's cores keep off the last third](crowd-tail.md#on-the-new-gateway) | On a quick host, 1,934 rejects became none, and 3.1 s became 3.5. One run each, the second with the filter. |
+| Two helpers decode the next pages, and a cut passes over runs of blocks without touching them | Not timed apart. |
+| A client logs on late in each round of the warm-up | Not timed apart. |
+
+All four, on a new venue and a slower host, alternately with the code before them. The later commit also has other work on the replicas. No answer was wrong or missing.
+
+| 5,000 return after 30 s | all caught up, s | rejected, of 36 s | p99, ms |
+| --- | --- | --- | --- |
+| before | 5.6, 5.4, 5.5 | 0.90%, 0.99%, 0.34% | 322, 272, 88 |
+| after | 4.2, 4.3, 3.2 | 0.34%, 0.09%, 0.01% | 98, 48, 47 |
+
+So 5 s is met, and 2 s is not. Rejects remain on that host, where only three cores idle in the first second.
+
 ## Not built
 
 | option | why not |

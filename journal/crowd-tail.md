@@ -69,9 +69,45 @@ the p99 was 0.6 to 2 s in each of the first four seconds, and 31 to 103 ms in ea
 With North killed under 10,000 sessions, on a calm host and before these changes, 0.52% of a 6 s run was rejected. All of it fell within five quarter seconds, and the last of them had 167 rejects.
 All traded again after 688 ms and had their reports after 826, and no order was cancelled. The earlier figure of 2.2% also counted the first second.
 
+## On the new gateway
+
+All of the above is from before [the gateway's cores](gateway-cores.md). Here the client has eight threads, and rates have a Zipf exponent of 0.7. The aims were a p99 of 25 ms and then 10, on 5.5 cores of the near gateways.
+
+| 10,000 sessions at the peak | p50 / p99 | near gateways' order cores | client's cores | client's p99 lag, sending / reading |
+| --- | --- | ---: | ---: | --- |
+| a quick host, a new venue, one run | 3.4 / 6.9 | 6.5 | 3.5 | 1.4 / 1.0 |
+| a slower host, a crowd in the last half, three runs | 9.8 / 43, 8.4 / 37, 9.2 / 35 | 8.9 to 9.2 | 6.5 | 5 to 7 / 23 to 43 |
+| alternately with those, in the first two thirds | 9.4 / 28, 9.8 / 34, 13.6 / 44 | 8.4 to 9.2 | 6.5 | 7 to 11 / 42 to 56 |
+
+The unchanged client takes nearly twice the cores on the slower host, whose system calls are that much dearer. There it lags by as much as the p99, and the busiest gateway core is full. So **the host decides whether the aim is met.**
+
+**5.5 cores is missed, and system calls stand in the way.** The client counts one read and one write for each action, so the gateways make about as many. A core's profile on the quick host:
+
+| part | share |
+| --- | ---: |
+| `send`, which on loopback includes the receiver's TCP | 30% |
+| `recv`, of which over a third is in the call that sends bare TCP acknowledgements | 14% |
+| `epoll_wait` | 4% |
+| Netty's handlers and pooled buffers, mostly a few cache misses for each socket | about 15% |
+| reading events and writing reports | about 17% |
+| reading requests | 6% |
+
+A bare echo server took 5.5 cores for such a crowd, on an earlier day.
+
+| idea | result |
+| --- | --- |
+| A longer beat than 0.5 ms, in slices of 2 s | 7.4 cores and a p50 of 4.0; at 1 ms, 6.9 and 4.6; at 1.5 ms, 6.5 and 5.2. Few sessions send twice in a beat, so little is gathered. Not kept. |
+| A read path that skips Netty's pipeline | By the profile, at most a tenth. It would be a second way to read, so it was not built. |
+| The crowd's cores in the last half, anywhere, or in the first two thirds, in slices | The same cores and p50. The p99s ranged from 8 to 34 with no order. |
+
+**A crowd's cores now keep off the last third,** in place of the first half. That is for a [returning crowd](catch-up.md#a-second-look), when replays and compilers fill that third.
+The gateways' cores then waited 0.9 to 1.2 times as long as they ran, and their turns took 30 to 50 ms. The busiest session's socket was not found empty for 120 ms, so its orders were shed. Now they wait 0.2 to 0.3 times as long.
+The price is that sequencers and the client wait more for a core, which shows in the table above as the client's lag.
+
 ## What is left
 
-- The final code was not timed in turn with the commit before it, nor over FIX or WebSocket.
+- A return still has the gateways' compilers take 4 cores for a second, for the code of logons. The warm-up has too few.
+- The code of "Each change" was not timed in turn with the commit before it, nor over FIX or WebSocket.
 - Equal rates can't meet the aim with this client on six threads, whatever the server.
 - A FIX action makes about 3 KB of garbage, from many places, and a local gateway's heap starts at 256 MB. So a cold one touches new memory and collects during its first seconds.
 - The warm-up has few sessions and ends at its time limit on a busy machine. A crowd that came right after it there had rejects for 2.7 s.

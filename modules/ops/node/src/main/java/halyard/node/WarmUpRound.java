@@ -155,8 +155,8 @@ final class WarmUpRound implements Duty {
     /** The other gateway has none of the shared session's reports, so a replica must cut them from its history. */
     private void logOnLate() {
         ClientSettings settings = settingsOf(scratch.venue().gateways().get(1), 2, PATIENCE_NS);
-        var late = new ClientCore(
-                loop, settings.withCursors(firstCursors), new ClientListener() {}, AttemptObserver.NONE);
+        var late =
+                new ClientCore(loop, settings.withCursors(firstCursors), new ClientListener() {}, AttemptObserver.NONE);
         late.shareSession();
         clients.add(late);
     }

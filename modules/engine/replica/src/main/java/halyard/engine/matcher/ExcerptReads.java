@@ -146,8 +146,8 @@ final class ExcerptReads {
         for (int i = 0; i < HELPERS && offset + PAGE_BYTES <= endOffset; i++) {
             IndexedPage next = pageWith(offset);
             if (next == null) {
-                long ahead =
-                        loading.size() + pages.stream().filter(page -> page.isUnasked).count();
+                long ahead = loading.size()
+                        + pages.stream().filter(page -> page.isUnasked).count();
                 if (ahead < MAX_PAGES_AHEAD && !parts.history().isArchived(offset)) {
                     load(new Start(0, offset));
                 }
