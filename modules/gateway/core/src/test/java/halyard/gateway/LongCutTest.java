@@ -4,9 +4,17 @@ import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.base.GatewaySettings;
+import halyard.gateway.queries.SessionRecords;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.session.Tenure;
+import halyard.orders.SessionKey;
 import halyard.orders.Site;
+import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,11 +80,48 @@ class LongCutTest {
         assertThat(client.closeReason).contains("raised an alarm");
     }
 
-    /** Afterwards the replicas are heard again, but send no event yet. */
+    @Test
+    void aRequestForCancelOnDisconnectStaysOwedThroughASkip() {
+        GatewayCore core = venue.startCore();
+
+        missAndReturn(OVER_SMALL, () -> {
+            Session session = core.open(
+                    Objects.requireNonNull(core.authenticate(TestVenue.KEY)), 1, List.of(), LookupsTest.deafClient());
+            session.tenure.begin(Tenure.Claim.BRINGS_OWN);
+            session.tenure.take(1);
+            session.tenure.cancelOnDisconnect(1000);
+            venue.run(10);
+            session.close();
+        });
+
+        assertThat(core.shards[0].streamPosition()).isEqualTo(venue.shard.position);
+        assertThat(venue.shard.in(Site.NORTH).presence.values())
+                .anyMatch(entry -> entry.kind() == PresenceEntry.Kind.CLOSED && entry.graceMs() == 1000);
+    }
+
+    @Test
+    void aRecordThatWasInUseBeforeASkipCanBeReadAfterIt() {
+        GatewayCore core = venue.startCore();
+        SessionRecords records = core.shards[0].records;
+        var answers = new ArrayList<Boolean>();
+
+        missAndReturn(OVER_SMALL);
+        records.read(SessionKey.of(1, 1), record -> answers.add(record != null));
+        venue.run(200);
+
+        assertThat(answers).containsExactly(true);
+    }
+
     private void missAndReturn(int entries) {
+        missAndReturn(entries, () -> {});
+    }
+
+    /** Afterwards the replicas are heard again, but send no event yet. */
+    private void missAndReturn(int entries, Runnable inTheCut) {
         venue.shard.replicas.forEach(replica -> replica.holdingEvents = true);
         venue.world.network().cut(Site.SOUTH.ordinal(), Site.NORTH.ordinal());
         venue.run(2500);
+        inTheCut.run();
         venue.restElsewhere(1, "missed-after-" + venue.shard.position + "-", entries);
         venue.world.network().heal();
         venue.run(1500);

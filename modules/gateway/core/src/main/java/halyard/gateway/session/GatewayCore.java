@@ -94,7 +94,7 @@ public final class GatewayCore implements Duty {
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         presence = new Presence(context.loop(), clock, shards);
-        Arrays.setAll(shards, index -> new Shard(context, links, index, 0, logins, instruments, orders, news));
+        Arrays.setAll(shards, index -> new Shard(context, links, index, 0, logins, instruments, orders, news, null));
         barriers = new Barriers(context, shards);
         keyLease = new KeyLeaseRenewals(logins.lease);
         directory = new DirectoryCopies(context, logins, instruments, byShard(shard -> shard.rules));
@@ -358,7 +358,7 @@ public final class GatewayCore implements Duty {
         feeds.clear();
         context.limits().giveAllBack();
         for (Shard shard : shards) {
-            replace(shard);
+            replace(shard, false);
         }
         sessions.tellForsaken(ended);
     }
@@ -377,7 +377,7 @@ public final class GatewayCore implements Duty {
         outdated.log("starts afresh in era " + outdated.latestEra() + ", because " + cause + " it");
         String reason = cause + " shard " + outdated.index + "; log on again with the cursors";
         sessions.forEach(session -> session.end(EndCause.OUTDATED, reason));
-        replace(outdated);
+        replace(outdated, outdated.latestEra() == outdated.era());
         directory.onNews();
     }
 
@@ -400,17 +400,27 @@ public final class GatewayCore implements Duty {
         String reason =
                 "the gateway has long been out of touch with shard " + behind.index + "; log on again with the cursors";
         sessions.forEach(session -> session.end(EndCause.UNAVAILABLE, reason));
-        replace(behind);
+        replace(behind, true);
         shards[behind.index].reports.start(primary.position, primary.historyOffset);
         shards[behind.index].replicas.rememberSourcesOf(behind.replicas);
         directory.onNews();
     }
 
-    private void replace(Shard outdated) {
+    private void replace(Shard outdated, boolean keepsDebts) {
         outdated.replicas.close();
         instruments.forget(outdated.rules.definitions);
-        shards[outdated.index] =
-                new Shard(context, links, outdated.index, outdated.latestEra(), logins, instruments, orders, news);
+        var next = new Shard(
+                context,
+                links,
+                outdated.index,
+                outdated.latestEra(),
+                logins,
+                instruments,
+                orders,
+                news,
+                keepsDebts ? outdated : null);
+        shards[outdated.index] = next;
+        next.records.moveTo(next.queries);
         startCarryingTrips();
         chores.hurry();
     }

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
 public final class Shard implements ReplicaListener, Scan.Observer, AckListener {
@@ -83,7 +84,11 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
     private long trailsWholeFrom = Long.MAX_VALUE;
     private int latestEra;
 
-    /** Replicas in an era before {@code era} are not believed. */
+    /**
+     * Replicas in an era before {@code era} are not believed.
+     *
+     * @param earlier one of the same era that this replaces. What closed connections still owe the shard stays owed.
+     */
     Shard(
             Context context,
             CoreLinks links,
@@ -92,7 +97,8 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
             Logins logins,
             Instruments instruments,
             CoreOrders core,
-            Listener listener) {
+            Listener listener,
+            @Nullable Shard earlier) {
         this.listener = listener;
         this.context = context;
 
@@ -103,10 +109,10 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
         replicas = new Replicas(links, index, eventFilter, this);
         queries = new Queries(context, replicas);
 
-        records = new SessionRecords(context.loop(), queries);
+        records = earlier == null ? new SessionRecords(context.loop(), queries) : earlier.records;
         rules = new ShardRules(context, instruments, replicas);
 
-        lease = new ShardLease(context, records);
+        lease = earlier == null ? new ShardLease(context, records) : earlier.lease;
         ranks = new Ranks(context.loop(), queries, replicas);
 
         streams = new Streams(context, logins, queries, records, eventFilter, rules, this, this);
