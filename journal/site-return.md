@@ -25,12 +25,24 @@ A throwaway build logged the caller of every 256th reject. Up to 6 cores were st
 
 | rows | cause | now |
 | ---: | --- | --- |
-| 6,900 | North's four warm-ups took 13 to 15 cores of the one machine, and South's threads waited as long as they ran. | A local node warms up on its own site's cores. |
+| 6,900 | North's four warm-ups took 13 to 15 cores of the one machine, and South's threads waited as long as they ran. | A local node warms up on its own site's cores, but [that is not enough](#still-missed). |
 | 23,400 | On that full machine, South's matchers took 185 ms over the turn in which North's gateways first followed them. It was little work: 50 ms of CPU over four matchers, in another run. | The same. |
 | 3,700 | The library dropped its connection to go home. It rejected calls until the next logon, and those that passed an order in doubt. | It drains first; see below. |
 
 In a second run, with no steal and the library changed, the return rejected 97 rows. A shard had gone home to an engine that was still warming up. Such an engine now says so in its status, and the 4.8 s count from the warm-up's end.
 It still takes over when it must.
+
+### Still missed
+
+On another 32-vCPU machine, where the p99 with two sites was already 90 to 120 ms, the return still rejects, and more than before. These runs have all of the release's other changes too, such as shared matcher threads and the new warm-up.
+
+| | `OVERLOAD` rejects | most cores stolen | ack gap at the kill, ms |
+| --- | ---: | ---: | ---: |
+| `e344f5f2`, one run | 123,000 | 5.2 | 193 |
+| with these changes, three runs | 157,000; 190,000; 237,000 | 2.6; 0.7; 9.6 | 211; 221; 211 |
+
+The rejects begin 5 s after North is started, before its gateways serve, and no shard went home within the load. In two runs, shards whose primary lived also went 213 to 303 ms without an ack. The logs were not kept.
+We suspect North's start on the shared cores, but neither that nor any one change has been ruled out.
 
 ### Going home
 
