@@ -109,6 +109,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [backups](backups.md) | Incremental backups: where two join, and how often the index is saved. |
 | [rolling-upgrades](rolling-upgrades.md) | One number for formats and protocols, and the test with two builds. |
 | [operator-commands](operator-commands.md) | What a failed command has done, and closing the venue without losing halts. |
+| [earlier-finds](earlier-finds.md) | The earlier testers' scripts on 0.5.0, and a real 0.4.0 venue upgraded. |
 | [fuzzing](fuzzing.md) | The fuzz targets and their findings. |
 | [load-profiles](load-profiles.md) | Making generated flow as uneven as real flow. |
 | [load-generator](load-generator.md) | Keeping the generator out of the latency. |
