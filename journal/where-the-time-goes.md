@@ -86,6 +86,16 @@ One run each, of 4 to 12 s, on a venue that had had other loads. They are from b
 | `sweeps` | 2.8 / **161** | 0 | One order's 100,000 fills take 78 ms in the matcher, 37 in the gateway and 16 in the client. |
 | `mass-quotes` | 5.5 / **575** | 3.9% | Matchers take 5.5 cores. The last third of the cores is full of compilers, indexers and West, and gateways that serve many sessions wait there. |
 
+## The finished build
+
+The tables above are from before the changes to the disk's queue, the sentry and a crowd's cores. With them, `demo --full` had a p99 of 57 ms before its kill, and Aeron Cluster 42 just afterwards. The steal was not recorded.
+A minute later our first load had 162 with 3.4 cores withheld, 1 million/s had 27 with 0.1, and Aeron had 2.9 and 3.3. So this host's noise hides whether those changes cost anything, and 27 against 6.9 is unexplained.
+
+### A site's return
+
+North was killed at 2 s of a spike of 24, and started at 6 s. Three alternating runs on a slower host rejected 465,000, 1,033,000 and 134,000 actions with e344f5f2, and 719,000, 420,000 and 449,000 with this build. The host withheld 2 to 11 cores, so that ranks nothing.
+But in both, North's processes come to take 10 to 14 cores, and South's sequencers then wait for a core for as long as they run. North's threads also wait for 30 to 40 cores more, the higher figure with this build. On one machine, a site's start is itself an overload.
+
 ## What stands in the way
 
 - **Of 1.25 times the floor:** that allows 3.1 ms, and our p90 is 3.5. The floor's p99 has no gateway's hops, no matching, and a disk to itself.

@@ -173,6 +173,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [After a reset of FIX numbers, lost requests were never asked for](fix-reset-hides-lost-requests.md)
 - [A pipelined mass cancel passed the queries before it](mass-cancel-passes-query.md)
 - [Cancel-on-disconnect that was asked for during a cut left orders open](option-at-logon-never-armed.md)
+- [A gateway that skipped a gap forgot what closed connections still owed](skip-drops-debts.md)
 - [One disconnect cancelled twice, and took later orders](owed-guard-fires-twice.md) †
 - [A connection that was left cut its successor's grace short](owed-guard-shortens-grace.md) †
 - [A session's only program was told that a later one had taken over](program-is-its-own-rival.md)
