@@ -167,3 +167,13 @@ The return's rejects are the client library's own, in the second in which it wen
 - **At the peak, the network.** With all sites up, an ack takes 1.1 to 1.5 times the bare path's time, and the tunnel's thread is the busiest on every machine.
 - **Without North, the tail** is 2.3 times the bare path's. We have not traced why. A segment that is resent to West would hold up all behind it for a round trip.
 - **Beyond that, one shard's sequencer,** at 1.0 µs an action on these machines. The 24 machines have not run the later builds.
+
+## On 0.5.0
+
+The gateway, the sequencer's turns and the matchers' threads have changed since. Three questions need separate machines again, since one has too few cores for the first two, and sharing them is the subject of the third.
+
+1. With default settings and 35% on one instrument, does the venue carry 1.5 million actions a second with no reject, and then 3 million, with North lost in the middle?
+2. What gives first? We expect the hot shard's sequencer, and that much of its time is the network's cost for each packet.
+3. When the sites share no cores, does North's return at the peak cause any reject, and what is the p99 through it? Its processes are killed, and started again 10 to 20 s later. [On one machine it rejects](site-return.md#still-missed), and we believe that the shared cores are the only cause.
+
+The first two take the 24 machines [above](#more-machines), so that the figures compare. The third takes nine.
