@@ -3,6 +3,18 @@
 Each page says who found a bug, its cause, its fix and what that cost. The [README](../../README.md#known-issues) and [the manual](../../docs/limits.md#known-issues) list those that are still open.
 A model sorted them by cause. A dagger marks a bug that an earlier fix caused or left.
 
+Seven families outlived every patch, and ended only when their design was replaced. A page for each says why.
+
+| family | what ended it |
+| --- | --- |
+| [Who holds a session](family-holders.md) | One journaled number. |
+| [Which order an amendment names](family-order-names.md) | The journal, and the ID that began the chain. |
+| [The libraries' resends](family-resends.md) | A barrier after each move. |
+| [Where reports start](family-starts.md) | A position that the shard gives, or a refusal. |
+| [Timers and the time of day](family-timers.md) | Monotonic time, and journaled steps. |
+| [FIX's view of an order](family-reports.md) | Reports that are made from the journal alone. |
+| [Prices after a bust](family-busted-prices.md) | Reading the trades again. |
+
 ## Which order an amendment names
 
 - [A FIX replace was in doubt where it used to be rejected, and a cancel was lost with its link](amendments-to-a-silent-primary.md) †
