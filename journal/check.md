@@ -52,3 +52,24 @@ with North killed in the middle, had 2,108 such actions.
 
 Thirty-two threads are only about twice as fast as two (60 to 89 s against 143 s, on a busy machine). Each recorder's lane
 and each instrument is one thread's work, and the hottest instrument had 6.4 million actions.
+
+## What it takes on trust
+
+Nothing is put down to further order types or auctions, unless the record has such an order, a call or a bust. The venue's clock may jump, so an order that was held up on its way is found late only if a later action passed it.
+
+The checker takes the venue's word for protection, corridors and a stop's refusal.
+Stops and icebergs can hide parts of a book. So an action counts as not replayed if the rules can't account for it, and it met or named an order whose terms the record lacks. It must still keep to its own price and quantity.
+
+## Recording another client
+
+To record a client of your own, give it a recorded loop:
+
+```java
+RecordWriter record = RecordWriter.toFile(path);
+Recorder recorder = record.recorderFor(loop);     // once for each loop, on its thread
+Loop forOneClient = recorder.clientLoop();        // once for each client or subscriber
+CallerNotes notes = CallerNotes.of(forOneClient); // tell it of each submission and its end
+// Run, then stop the loops.
+record.close();
+CheckResult result = Checker.check(path, CheckSettings.standard());
+```

@@ -84,3 +84,41 @@ A sum of bytes would not do. Timers allocate up to a few hundred bytes every 20 
 That was at most 2 in 1,000, and the limit is 5. So it misses garbage on a path that fewer than one order in 200 takes, in each of its three flows. Full batches have a looser check of their own.
 
 It found that the sequencer made a 16-byte method reference for each frame, to check the sender's rights. Four mutants plant an allocation in each stage, and the test catches them all.
+
+## The stages and their budgets
+
+The baseline is a checkout's folder, or a commit, which it builds once under `target/baselines`. Without git history, give it a checkout of 0.4.0.
+
+| stage | CPU time of | budget, as a ratio to 0.4.0 |
+| --- | --- | ---: |
+| `gateway` | All of a gateway's threads for an action, with 512 sessions, four shards and 100 actions at a time. | 0.36 |
+| `turn` | The same for a lone action, which pays for whole turns. | 0.36 |
+| `sequencer`, `standby` | The hot shard's sequencer at the primary and at the standby, with 64 actions at a time. | 0.59, 0.64 |
+| `crews` | The near sites' sequencer threads for a lone action, with four shards, of which three are idle. | 0.64 |
+| `matcher`, `indexer` | Its primary's matcher, and the threads that index and merge its IDs. | 0.64, 0.43 |
+| `repeat` | The primary's sequencer and matcher, for a resubmission of a recent action. | no more than a new action |
+| `helpers` | The primary's other threads, which write logs and checkpoints. | none |
+
+Give the indexer `--rounds 1000`.
+
+## Benchmarks of single classes
+
+These benchmarks need no cluster. Two more time the test bed itself.
+
+```sh
+./halyard help >/dev/null && mvn -q -Dquick -pl modules/engine/book,modules/engine/history,modules/lab/commands,modules/lab/load,modules/lab/relay -am test-compile
+run() { java --add-opens java.base/jdk.internal.misc=ALL-UNNAMED \
+  -cp 'modules/engine/book/target/test-classes:modules/engine/history/target/test-classes:modules/lab/commands/target/test-classes:modules/lab/load/target/test-classes:modules/lab/relay/target/test-classes:target/launcher/current/lib/*' "$@"; }
+run halyard.book.BookBenchmark one many sparse many-sparse deep levels start
+run halyard.labcommands.MarketBenchmark uncross open open-crossed cascade expiry spike spike-with-rules
+run halyard.labcommands.MatcherBenchmark
+run -XX:+UseParallelGC halyard.history.HistoryBenchmark /tmp/halyard-history 120 25 1024 live
+run -XX:+UseParallelGC halyard.history.AgeBenchmark /tmp/halyard-age 315000 830 computed
+run -XX:+UseZGC halyard.load.GeneratorBenchmark 400000 2000000 2000000:2:100
+run -XX:ActiveProcessorCount=15 halyard.relay.RelayBenchmark 200 100
+```
+
+The arguments of the first two are the parts to run. `HistoryBenchmark` takes a new folder, millions of actions, the percentage of accounts with UUIDs, the memory cap in MB, and `live`, `no-prefetch` or `catch-up`.
+`GeneratorBenchmark` takes a rate for each run, and perhaps the threads and the beat in microseconds. `RelayBenchmark` takes MB a second, and the microseconds between writes.
+`AgeBenchmark` takes a new folder, millions of IDs and the cap, and fails if a lookup takes too many reads. `real` sends the IDs through the indexer and discards old events; `computed` makes up each old page as it is read.
+Each read of the index is a direct read of the disk, or also pays for one.

@@ -76,3 +76,16 @@ A review found that an order lost with an earlier link could be parked too, and 
 ## What is still wrong
 
 The target for accepted orders in an overload is 15 ms. A full gateway sheds all of a connection's new orders or none, so while it is full few get through. No credit counts the lag of the standby's matcher.
+
+## The limits in force
+
+| limit | value | past it |
+| --- | --- | --- |
+| A gateway's credit at each primary | 2,048 orders, and as many cancels and reduces. Eight times that from West; half with more than 16 gateways in North and South. | Actions queue. |
+| Time for which orders have queued without a break | 50 ms, or a takeover timeout if the primary returns no credit | Shedding starts, and lasts until 100 ms after the need. |
+| A new order's wait during shedding | 10 ms, or none if its session's own queue is over 2 to 4 ms long. Without North or South, [300 and 200 ms](storms.md). | `OVERLOAD` |
+| Time for which a socket has had unread input | 120 ms, and 5 ms for the next half second | Its new orders get `OVERLOAD`. |
+| A primary's unmatched journal | 4 MB, of which the last eighth is for cancels and reduces | Actions wait at the primary. |
+| Actions that wait at a primary | 131,072, of which 98,304 may be new orders, shared by firm. A new order waits 400 ms at most. | `OVERLOAD` |
+
+A marked resubmission that is shed is still looked up, so it gets its first outcome if it has one. Such a one gets `OVERLOAD` only if there is no room for another lookup, or the replica has 32 MB unsent for that gateway. While lookups take over 100 ms, the room is 2,048 of them, shared by firm (`gateway/orders/LookupWindow`). It gets `Unknown` if the lookup [doesn't end in time](../docs/history.md#waiting-for-the-disk).

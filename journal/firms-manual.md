@@ -11,7 +11,8 @@ lay between the binary protocol's byte tables and the gateway's timers. Each ear
 | Write every fact out plainly | The pages grow, and most of what they gain is nothing that a client can act on. |
 | **Keep what a firm can act on** | Taken: a [path to run](../docs/trading.md), [one page of shared rules](../docs/sessions.md), and tables at the end of each page. |
 
-The details below still hold, and are kept for whoever changes the code or traces an odd answer. They are not promises.
+The details below are kept for whoever changes the code or traces an odd answer. They are not promises. The first two sections, and the searches for a start and for other symbols, are of 0.4.0:
+[one holder](one-holder.md), [starts at a position](clocks.md) and [reports from the journal](reports-from-the-journal.md) have replaced them.
 
 Running the examples showed that the old pages named the wrong HTTP routes as needing no key, and didn't say that a quote takes two sequence numbers.
 
@@ -80,6 +81,12 @@ The code calls a confirmed position a *mark*, and the answer to a TestRequest a 
 With no subscriber, a node follows only the trades, for its candles. From its first subscriber, or a gateway's 16th, or any stream of a book, it loads every book and follows the whole feed.
 It stops a minute after the last has gone.
 
+## Ambiguous chains
+
+A chain is ambiguous if one of its amendments has no ack, and the venue can't be sure which order you mean. The ID that you name has gone to another order, or the one that the chain began with was sent again after it was named, or by another session, or for a cancel.
+If a connection logged on while shard 0 was away, so is a chain that began with an ID which its gateway had yet to hear of then. That needs a gateway that was cut off from your order's shard too, or an earlier connection that was still sending.
+If you give your own `attempt_tag`, so is one that began with a `new` that has no ack yet, and 256 others behind it.
+
 ## Inner limits
 
 | what | limit |
@@ -91,6 +98,10 @@ It stops a minute after the last has gone.
 | snapshots and lists being read on a shard | 32 |
 | HTTP questions that wait for one book or one shard's trades | 256 on each thread, and 64 more for firms that have few |
 | the HTTP port's unsent bytes and waiting requests | 128 MiB or a quarter of the heap. The firm with the most loses its largest connection. |
-| unacked IDs that still name their orders | 131,072 on each thread. A firm with over 1,024 forgets its oldest, as does a FIX connection with over 64 invalid ones. |
-| earlier meanings of IDs that were used again | 32,768 |
 | sweeps | A quarter are kept for disconnects and blocks. Up to 30 disconnected sessions share one. |
+| unanswered attempts on a shard | 262,144. An eighth are kept for cancels and reduces, and another for those and for lookups of resubmissions. |
+| unanswered requests with an unknown instrument or account | 16,384 on a thread, and a quarter more for firms that have few |
+| amendments with no ack whose IDs name an order | 131,072 for a core. Past that, a connection of a firm with over an equal share forgets its oldest, down to 16. |
+| books loaded for depth | 4,096, with 1,000,000 orders. Past that, 429. |
+| open orders in all unfinished HTTP answers | 200,000. Past that, 429 for firms with over an equal share. |
+| a FIX connection's unfinished lists | 16. Past that, `OVERLOAD`. |

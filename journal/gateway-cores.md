@@ -94,3 +94,10 @@ On the venues of the second row, later loads ran with threads placed from outsid
 | every busy thread of an ack's pinned | 3.9, 4.1, 3.8 | 20, 46, 15 |
 
 No plan gains as much as a venue's not being new does. The last leaves the others about seven cores, and they starve. So the next steps are the first load's tail, and fewer busy cores, before any plan.
+
+## Thresholds
+
+A quiet gateway gives a core 256 binary sessions before it uses the next, and a busy one picks the least busy (`gateway/pool/Placement`).
+
+Each core has its own stream of each shard, and can ack nothing until that is current. So a core that has missed over 65,536 entries calls the shard out of reach, and clients stay in another site.
+If it has no sessions, it skips to where the primary is, as a new gateway would. One with sessions does so past a million entries and 1.5 s without a primary, and they log on again with their cursors (`gateway/session/GatewayCore`).

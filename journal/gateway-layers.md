@@ -74,3 +74,22 @@ There was little to delete. A search of the whole product's bytecode found about
   A `Proxy` would make garbage for each ack. A `try` at each call would be a dozen copies, and the next call would lack one.
 - **`CoreFailures`,** which reads a stack trace to tell whether a failure cut the core short. Counting calls into the core would need a wrapper round each of its entry points, which is a longer forwarding layer than the 27 lines.
 - **`feed` is no Maven module.** It lies between `reports` and `session`, so the core would have become three modules. The test gives the same guarantee.
+
+## The packages
+
+A package of `gateway` uses only those above it in this table.
+
+| package | holds |
+| --- | --- |
+| `base` | Clocks, limits, meters, and `Caller`: a session's key, its rare states as bits of one word, and its rejects. |
+| `uplink` | Sockets to the replicas, credit, and the choice of a primary. |
+| `directory` | Keys, accounts and listings. |
+| `queries` | Fresh reads, sessions' records and risk controls. |
+| `reports` | Cursors, the live stream and replays. |
+| `orders` | Attempts, the backlog and mass cancels. |
+| `trades`, `feed` | Tickers and candles; public books and subscriptions. |
+| `session` | Logon, generation and presence. It builds a `Session` and a `Shard` from the other packages' parts. |
+| `pool`, `binary` | Which thread serves a connection; the binary protocol. |
+
+Each answers through a listener that it declares, and a protocol implements them all as one `session/Client`.
+FIX's packages are, in the same order, `wire`, `session`, `resume`, `reports`, `orders` and `server`.

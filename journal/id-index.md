@@ -211,3 +211,17 @@ Two smaller changes were made. Each figure is the median of 12 passes over 2 mil
 | **and an action that has filled and reserved nothing is only skimmed** | 755 | 600 to 888 |
 
 The first is within the noise. What remains is mostly the ranges. A run's 690,000 IDs belonged to 143,000 accounts, so folding each account's IDs into one span first might save much of it. That was not tried.
+
+## Limits on waiting
+
+Firms take turns at the disk, and separately at the archive. Cancels and reduces of open orders go first. Then come each firm's other cancels, its new orders, and its other lookups.
+
+Past a limit below, an action or query gets `OVERLOAD`, and a resubmission that may have an outcome gets `Unknown`. Send it again: what was read for it is kept for a minute, for the latest 4,096 IDs.
+
+| limit, for each shard | value |
+| --- | --- |
+| Any lookup's wait for its turn | 1 s |
+| The same for a new order or replace, once its firm's have queued for 100 ms | 10 ms |
+| The same if it is marked as a resubmission, once its firm's have queued for 1 s | 50 ms |
+| A lookup's whole wait | 1.25 s |
+| Lookups that wait | 65,536 for the disk, and 16,384 for the archive. A firm may have as many of each kind as are still free. |

@@ -125,3 +125,14 @@ The Java client now holds back later actions of that account and instrument unti
 The audit at spike load found two faults that no seed had, because tiny sizes and simulated turns hide them. A restarted replica
 served snapshots while it was still replaying its journal; it now waits until it has matched what it held. And long turns slowed
 the clock behind the gateway's 1.5 s limit, so `Unknown` came after 2.3 s; only a real pause is excused now.
+
+## The stories for each promise
+
+| promise | it is kept because | tests |
+| --- | --- | --- |
+| 1 | Two sites sync an action before its ack, and a takeover keeps the more complete of two journals. | `TakeoverTest`, `RestartTest`, `JournalFaultTest` |
+| 2 | Every replica matches the same final entries in the same way. | `TakeoverTest`, `StreamFaultsTest`, `ReportsTest` |
+| 3 | The primary looks each ID up in the [whole history](../docs/history.md). | `TakeoverTest`, `ShardReplicaTest`, `IdIndexTest` |
+| 4 | The other replicas refuse an old epoch, and only final entries are matched. | `TakeoverTest` |
+| 5 | Every queue has a limit in size and in age. | `AvailabilityTest`, `AnswersTest` |
+| 6 | No safety rule uses a clock, a node catches up before it answers, and a second site confirms each query. | `RestartTest`, `WitnessTest`, `PledgeSafetyTest`, `StorageTest`, `FreshQueriesTest` |

@@ -61,3 +61,24 @@ At first only the state named its owner, and a folder's contents were believed. 
 - **The history** is synced in the background, since the journal can make it again.
 
 The offset in a batch's checksum keeps a reused file's old bytes from being read. The chain of checksums does the same for a tail that was cut.
+
+## Each fault
+
+| fault | what happens |
+| --- | --- |
+| a crash or power cut | The journal ends at the last intact batch. Nothing synced is lost. |
+| a write, sync or read fails | The engine stops at once, and never retries. |
+| the data disk or the journal's device hangs | After 2 s the replica shows as `stuck`, hands over if it leads, and its gateways turn to another. An idle device is written every 2 s, so its faults show too. |
+| a bad segment, at a start | The journal ends there, and the rest comes from a peer. The folder becomes incomplete if the state, the commit log or the witness shows that more was synced. Only a last write that is damaged within about 0.1 s of a power cut passes for a torn one. |
+| a bad segment, while running | If its own matcher needs it, the engine stops, and a restart repairs it. A peer that needs it copies a checkpoint. |
+| a bad commit log | The journal ends where the segments do. A missing or short one, or another node's, makes the folders incomplete. |
+| the journal's device is missing, or is another one | The node refuses to start. |
+| no intact slot in `state` | The folder is incomplete, and its owner can't be checked. |
+| a new checkpoint fails its trial | The replica logs `its new checkpoint can't be loaded`. It keeps the last one and all the journal since, until a later one passes. |
+| a bad checkpoint | The replica replays from byte 0 if it can, or copies a peer's. |
+| a file of another venue or shard, or a checkpoint that neither the folder's journal nor its history leads to | A start treats it as lost. |
+| a peer's checkpoint that this replica's events don't lead to | It is refused, and the other peer is asked. |
+| an empty or old folder | The replica catches up before it votes or answers. |
+| two bad folders | The shard [halts](../docs/operations.md#a-halted-shard), unless one is [a snapshot of the device, or both are on former machines](../docs/storage.md#copies). That looks like lag, so what only those two held is lost. |
+| a shard's folder is gone in all three sites | The shard halts, if any of its engines still has its commit log, in the data folder or on its device, or has another shard or archived events. |
+| a folder of another venue, shard count, shard, site or format | The node refuses to start, and names both. |

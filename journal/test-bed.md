@@ -44,3 +44,20 @@ We suspected the work of logging on. Then we timed each turn of the load's threa
 
 So the threads were not running: some waited for a core, and the rest presumably for those, at a safepoint or a lock. The recording showed waits of up to 200 ms for the one lock behind every
 `SecureRandom`, which each redial takes for its jitter. The check is right that the callers had no answer, so its limit stays.
+
+## What fails a scenario
+
+Beside a broken promise, these missed targets make a scenario exit with 1. Latencies are those of North's and South's clients. A load stops early when the disk has 10 GB free, or half of what it had if that is less.
+
+| scenario | fails if |
+| --- | --- |
+| `site-loss` | Acks stop for over 300 ms, or a return rejects an action. With `--site west`, its links are first made slow. |
+| `storm-loss` | A reject comes later than 0.5 s after the loss. |
+| `restart-without-site` | A shard takes over 2 s to trade once the replica has caught up. |
+| `replaced-site` | Acks stop for over 2 s, the new site takes over 60 s to serve, or the old engine gets another entry. |
+| `lagging-standby` | Acks stop for over 0.8 s, or 2 s at `--lag 10000000`. A lower `--far-mbit` allows more. |
+| `slow-link` | South falls 2 s behind, or acks stop for over 0.8 s. |
+| `market-data` | A subscriber's book differs from `journal book`. |
+| `starved` | A shard changes primary, or an answer takes over 2 s. |
+
+For small runs, use `lagging-standby --unmatched --id-memory-mb 16` and `archive --shards 1 --rate 60000 --actions 5000000`.

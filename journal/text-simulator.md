@@ -48,3 +48,19 @@ With a reader on the Java library added, 1 seed of 600 lost reports to a gateway
   before an amendment's answer, and any invalid link over HTTP. With runs of pipelined links and both excuses gone, 33 and 7 of 400 seeds showed them. [Some of the first kind](bugs/rival-takes-id-in-flight.md) took a second fix.
 - **That every chain without reuse must be followed.** A link that reaches the venue through another gateway, after the request that named it, can't be told from a reuse. That audit failed 156 of 400 seeds, most of them wrongly.
 - **That a trade's two sides come in one order.** A drop copy may get the maker's first. The manual orders them only within a session.
+
+## The promises
+
+| promise | means |
+| --- | --- |
+| `ONE_ANSWER_IN_TIME` | Each request gets one answer, and within 2 s unless its gateway stopped or its own way there could be cut. |
+| `TRUE_REJECTS` | Nothing is sequenced that was rejected, called invalid, or only resent under its old FIX number. |
+| `EXACT_REPEATS` | The attempt that was sequenced is never called a repeat, and every other is. |
+| `NO_OTHER_ORDER` | An amendment reaches the order that its sender named, or none, even if IDs are reused. A cancel reserves no other order's ID. |
+| `CHAINS_ARE_FOLLOWED` | It does reach its order by an accepted ID, or by its own connection's unanswered or failed ones if none was used twice. |
+| `TRUE_REPORTS`, `TRUE_FIX_REPORTS` | Each report is the session's, and has the right number, IDs, status, quantities and prices. A status is true at a fresh position. |
+| `SAME_REPORTS` | Every copy of a report has the same fields: live, repeated, in a drop copy or a page, and in the replay at another gateway that ends the run. |
+| `REPORTS_IN_ORDER` | They come in order, and once, or again with PossResend. |
+| `NOTHING_PASSES_A_REPLAY` | A FIX client that drops the ExecIDs it has had sees each instrument in order. |
+| `NO_REPORT_LOST`, `WHOLE_REPLAY` | None is missing, however often a replay is interrupted. |
+| `NO_EARLY_START`, `NO_LATE_START` | "From now" has nothing that anyone had heard of before the logon, and all that was sent after its answer. |

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Opens the folders that each format's release wrote. See docs/storage.md for how to add one. */
+/** Opens the folders that each format's release wrote. See docs/formats.md for how to add one. */
 class StoredFormatsTest {
     private static final Path FORMATS = Path.of("src/test/formats");
     private static final int ACTIONS = 600;
