@@ -13,6 +13,7 @@ import halyard.runtime.Disk;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,20 @@ final class UnfitReplicaTest extends Scenario {
 
         runUntil("South's lead", 8 * SECOND, () -> south.isIn(Phase.PRIMARY));
         trade(south, 5);
+    }
+
+    @Test
+    void untilThenClientsAreToldAtOnceThatThereIsNoPrimary() {
+        var client = new PlainClient(venue, Site.NORTH, 10, 9, OptionalLong.empty());
+        venue.replicas.forEach(this::restartWithoutIndex);
+        runUntilLogged(north, "leads epoch");
+        world.runFor(200 * MS);
+
+        client.buy("early");
+        world.runFor(200 * MS);
+
+        assertThat(client.reachable).isFalse();
+        assertThat(client.heard).containsExactly("early NO_PRIMARY");
     }
 
     @Test
