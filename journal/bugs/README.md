@@ -78,6 +78,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [`journal controls` left out 0.1.0's listings](controls-omit-old-listings.md)
 - [A gateway that was out of touch said that there were no instruments](cut-off-gateway-lists-nothing.md)
 - [A gateway that was merely behind called a new instrument or account invalid](new-listing-called-invalid.md)
+- [The Java library threw for a symbol that had just been listed](java-denies-new-symbol.md) †
 - [A cut-off gateway with an outdated venue file called an acked order invalid](cut-off-stale-gateway-calls-acked-invalid.md)
 - [A `credentials` that failed had replaced working files](failed-credentials-replace-working-ones.md)
 - [A symbol that was added to the venue file could get a delisted instrument's orders](file-listing-inherits-delisted-book.md) †

@@ -37,7 +37,7 @@ On real processes, on a busy machine, an order on a new instrument was acked in 
 **Special cases.** An account that has ever been another firm's is denied at once. A binary subscription goes ahead if its instrument can't be denied, as it did at a gateway that was out of touch.
 But one that has waited is rejected if it starts from now, or if a later one has passed it.
 
-**What is left.** The Java library turns symbols into numbers itself, and throws at once for one that its gateway hasn't told it of. Its message now says just that. To wait instead, the binary protocol would need a query for a symbol.
+**What was left.** The Java library turns symbols into numbers itself, and [still threw at once](java-denies-new-symbol.md) for one that its gateway hadn't told it of.
 
 **Tests.** `LaggingSourceTest` for the binary port, and `NewNamesTest` for 22 kinds of HTTP, WebSocket and FIX request, with real replicas in simulated time.
 With the wait taken out, 6 of the 11 and 60 of the 62 tests fail. The random seeds don't check this, since their clients name only what they have been told of.

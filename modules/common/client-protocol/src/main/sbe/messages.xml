@@ -301,6 +301,9 @@
     <field name="request" id="1" type="int64"/>
     <field name="shard" id="2" type="uint16"/>
   </sbe:message>
+  <sbe:message name="ListingRequest" id="17" sinceVersion="5" description="Answered by ListingComplete, or by a Reject.">
+    <field name="request" id="1" type="int64"/>
+  </sbe:message>
 
   <!-- From a gateway. -->
   <sbe:message name="Listing" id="20" description="Part of the listing, which comes before LogonAccepted. Each later listing follows too.">
@@ -313,6 +316,9 @@
       <field name="shard" id="8" type="uint16" sinceVersion="4"/>
       <data name="symbol" id="3" type="Id"/>
     </group>
+  </sbe:message>
+  <sbe:message name="ListingComplete" id="58" sinceVersion="5" description="The Listings so far have every instrument that was listed before the ListingRequest was sent.">
+    <field name="request" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="LogonAccepted" id="21" description="A Heartbeat follows at once.">
     <field name="venueId" id="1" type="int64"/>

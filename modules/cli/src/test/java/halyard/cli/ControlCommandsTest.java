@@ -100,10 +100,8 @@ class ControlCommandsTest {
                     .isEqualTo(listed);
             run("instrument list ACME --tick 0.01 --lot 10").failsWith("listed already, with tick 0.05");
             run("instrument list i0001 --tick 0.01 --lot 1").failsWith("I0001 is listed already");
-            while (!client.listing().instrumentsBySymbol().containsKey("Acme")) {
-                Thread.sleep(10);
-            }
             assertThat(buy(client, "Acme", "a", 1, 200)).isEqualTo(Outcome.RESTED);
+            assertThatThrownBy(() -> buy(client, "Amce", "a", 1, 200)).hasMessage("there is no instrument 'Amce'");
 
             run("instrument limits acme --max-price 10.01").failsWith("not a multiple of 0.05");
             run("instrument limits acme --min-price 9 --max-price 11").succeeds();

@@ -7,6 +7,7 @@ import halyard.clientprotocol.sbe.EarlierDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
+import halyard.clientprotocol.sbe.ListingCompleteDecoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
@@ -64,6 +65,7 @@ final class Answers {
             case UnknownDecoder.TEMPLATE_ID -> onUnknown(frame);
             case OrderStatusReplyDecoder.TEMPLATE_ID -> queries.onStatus(frame);
             case OpenOrdersDecoder.TEMPLATE_ID -> queries.onOrders(frame, listing.get());
+            case ListingCompleteDecoder.TEMPLATE_ID -> queries.onListingComplete(frame, listing.get());
             case RiskChangedDecoder.TEMPLATE_ID -> queries.onRiskChanged(frame);
             case RiskReplyDecoder.TEMPLATE_ID -> queries.onRisk(frame);
             case MassCancelledDecoder.TEMPLATE_ID -> queries.onMassCancelled(frame);

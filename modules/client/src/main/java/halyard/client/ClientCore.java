@@ -187,6 +187,13 @@ public final class ClientCore implements Duty {
         }
     }
 
+    /** See {@link HalyardClient#freshListing}. */
+    public void freshListing(Reply<Listing> reply) {
+        if (begins(reply)) {
+            queries.freshListing(reply);
+        }
+    }
+
     /** Starts the public feed, in place of any earlier subscription. */
     public void subscribe(Subscription subscription, FeedListener feedListener) {
         onNews.run();

@@ -16,6 +16,7 @@ import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.GenerationOfferDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
+import halyard.clientprotocol.sbe.ListingCompleteDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
@@ -52,6 +53,7 @@ final class GatewayFrames {
     private static final Layout INVALID = new Layout("Invalid", InvalidDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
     private static final Layout LISTING = Layout.withIdInEachEntry(
             "Listing", ListingDecoder.BLOCK_LENGTH, ListingDecoder.InstrumentsDecoder.sbeBlockLength());
+    private static final Layout LISTING_COMPLETE = fixed("ListingComplete", ListingCompleteDecoder.BLOCK_LENGTH);
     private static final Layout STATUSES = fixed(
             "SnapshotStatuses",
             SnapshotStatusesDecoder.BLOCK_LENGTH,
@@ -126,6 +128,7 @@ final class GatewayFrames {
             case CloseDecoder.TEMPLATE_ID -> CLOSE;
             case InvalidDecoder.TEMPLATE_ID -> INVALID;
             case ListingDecoder.TEMPLATE_ID -> LISTING;
+            case ListingCompleteDecoder.TEMPLATE_ID -> LISTING_COMPLETE;
             case SnapshotStatusesDecoder.TEMPLATE_ID -> STATUSES;
             case FeedListedDecoder.TEMPLATE_ID -> LISTED;
             case FeedStateDecoder.TEMPLATE_ID -> STATE;

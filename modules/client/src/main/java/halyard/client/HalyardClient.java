@@ -13,6 +13,7 @@ import halyard.orders.StepKind;
 import halyard.runtime.NettyLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Listeners run and futures complete on the client's own thread, so they must not block. A listener that throws stops
  * the client. A future that ends without an answer fails with {@link HalyardException}.
+ *
+ * <p>A call that names a symbol which {@link #listing} lacks waits for a {@link #freshListing}, and throws {@link
+ * IllegalArgumentException} if that lacks it too. On the client's own thread it fails instead, as invalid or as worth another try.
  */
 public final class HalyardClient implements AutoCloseable {
     private static final long CURSOR_WAIT_NS = 1_000_000_000;
@@ -53,6 +57,7 @@ public final class HalyardClient implements AutoCloseable {
     private final Consumer<Receipt> onKept;
     private final NettyLoop loop;
     private final ClientCore core;
+    private final SymbolLookup lookup;
     private final Failure windowFull;
     private final CompletableFuture<Boolean> loggedOn = new CompletableFuture<>();
     private final Handover handover = new Handover();
@@ -60,8 +65,9 @@ public final class HalyardClient implements AutoCloseable {
     private final AtomicInteger callCount = new AtomicInteger();
     private final AtomicLong lastTag = new AtomicLong();
     private volatile @Nullable Listing listing;
-    /** Until a gateway has reached every shard, the listing may lack some symbols. */
-    private volatile boolean wasReady;
+    private boolean hasStarted;
+    /** Counts changes of subscription, so that one that had to wait undoes no later one. */
+    private long feedTurn;
 
     private @Nullable MarketFeed feed;
     private volatile @Nullable Thread thread;
@@ -85,6 +91,7 @@ public final class HalyardClient implements AutoCloseable {
         loop = new NettyLoop("halyard-client-" + settings.session(), 0, this::onCrash);
         loop.secureWith(builder.security, builder::onFailedHandshake);
         core = new ClientCore(loop, settings, new Events());
+        lookup = new SymbolLookup(settings, this::listing, this::freshListing, this::isOnOwnThread);
         if (builder.sharesSession) {
             core.shareSession();
         }
@@ -162,8 +169,9 @@ public final class HalyardClient implements AutoCloseable {
 
     /** An account's use of an instrument, with the limits, blocks and protection in force. */
     public CompletableFuture<AccountRisk> risk(int account, String symbol) {
-        if (mayYetBeListed(symbol)) {
-            return noGateway();
+        CompletableFuture<AccountRisk> refusal = lookup.refusalOf(symbol);
+        if (refusal != null) {
+            return refusal;
         }
         int instrument = listing().instrumentOf(symbol);
         return call(settings.window(), (Call<AccountRisk> call) -> core.risk(account, instrument, call));
@@ -171,8 +179,9 @@ public final class HalyardClient implements AutoCloseable {
 
     /** What has become of the order whose new had this ID. */
     public CompletableFuture<OrderState> orderStatus(int account, String symbol, String clientId) {
-        if (mayYetBeListed(symbol)) {
-            return noGateway();
+        CompletableFuture<OrderState> refusal = lookup.refusalOf(symbol);
+        if (refusal != null) {
+            return refusal;
         }
         int instrument = listing().instrumentOf(symbol);
         ClientId id = ClientId.of(clientId);
@@ -189,9 +198,8 @@ public final class HalyardClient implements AutoCloseable {
     }
 
     public CompletableFuture<List<RestingOrder>> openOrders(int account, String symbol) {
-        return mayYetBeListed(symbol)
-                ? noGateway()
-                : openOrders(account, listing().instrumentOf(symbol));
+        CompletableFuture<List<RestingOrder>> refusal = lookup.refusalOf(symbol);
+        return refusal != null ? refusal : openOrders(account, listing().instrumentOf(symbol));
     }
 
     /** Starts the feed with a snapshot, in place of any earlier subscription. No symbols means all. */
@@ -202,19 +210,29 @@ public final class HalyardClient implements AutoCloseable {
     /** Resumes the feed of the same symbols where {@link #feedCursors} left off. */
     public void subscribe(List<String> symbols, Cursors from, MarketListener listener) {
         Objects.requireNonNull(listener);
-        if (symbols.stream().anyMatch(this::mayYetBeListed)) {
-            throw new HalyardException(Failure.NO_GATEWAY);
+        if (!lookup.knows(symbols)) {
+            if (isOnOwnThread()) {
+                subscribeOnceListed(new ArrayList<>(symbols), from, listener);
+                return;
+            }
+            lookup.await(symbols).ifPresent(failure -> {
+                throw new HalyardException(failure);
+            });
         }
         var subscription = new Subscription(
                 symbols.stream().map(listing()::instrumentOf).distinct().toList(), true, from);
         tell(() -> {
+            feedTurn++;
             feed = new MarketFeed(this::listing, subscription, listener, onNotice);
             core.subscribe(subscription, feed);
         });
     }
 
     public void unsubscribe() {
-        tell(() -> core.unsubscribe());
+        tell(() -> {
+            feedTurn++;
+            core.unsubscribe();
+        });
     }
 
     /**
@@ -238,8 +256,16 @@ public final class HalyardClient implements AutoCloseable {
         return ask(() -> Optional.ofNullable(core.gateway()));
     }
 
+    /** What gateways have told so far, which may lack a symbol that has just been listed. */
     public Listing listing() {
         return Objects.requireNonNull(listing);
+    }
+
+    /** A listing that has all that was listed before this call. It is rejected while a shard is out of reach. */
+    public CompletableFuture<Listing> freshListing() {
+        return call(
+                Submissions.limitFor(ActionKind.CANCEL, settings.window()),
+                (Call<Listing> call) -> core.freshListing(call));
     }
 
     /** Disconnects and fails whatever is outstanding, as unknown if it was sent. Orders stay, but for cancel-on-disconnect. */
@@ -275,25 +301,28 @@ public final class HalyardClient implements AutoCloseable {
     }
 
     private long work(long nowNs) {
-        if (!wasReady) {
-            wasReady = core.isReady();
-            if (core.hasStarted()) {
-                handover.offer();
-            }
+        if (!hasStarted && core.hasStarted()) {
+            hasStarted = true;
+            handover.offer();
         }
         return core.work(nowNs);
     }
 
     private CompletableFuture<Receipt> submit(Request request, boolean reused) {
         requireSession();
-        return mayYetBeListed(request.symbol()) ? noGateway() : send(request.toAction(listing()), reused);
+        long submittedNs = loop.nanoTime();
+        CompletableFuture<Receipt> refusal = lookup.refusalOf(request.symbol());
+        return refusal != null ? refusal : send(request.toAction(listing()), reused, submittedNs);
     }
 
     private List<CompletableFuture<QuoteReceipt>> quoteAll(
             int account, String clientId, List<Quote> quotes, boolean reused) {
         requireSession();
-        if (quotes.stream().map(Quote::symbol).anyMatch(this::mayYetBeListed)) {
-            return Collections.nCopies(quotes.size(), noGateway());
+        long submittedNs = loop.nanoTime();
+        CompletableFuture<QuoteReceipt> refusal =
+                lookup.refusalOf(quotes.stream().map(Quote::symbol).toList());
+        if (refusal != null) {
+            return Collections.nCopies(quotes.size(), refusal);
         }
         List<Action> actions = quotes.stream()
                 .map(quote -> quote.toAction(account, clientId, listing()))
@@ -303,7 +332,7 @@ public final class HalyardClient implements AutoCloseable {
             throw new IllegalArgumentException(problem);
         }
         return actions.stream()
-                .map(action -> this.<QuoteReceipt>send(action, reused))
+                .map(action -> this.<QuoteReceipt>send(action, reused, submittedNs))
                 .toList();
     }
 
@@ -313,8 +342,7 @@ public final class HalyardClient implements AutoCloseable {
         }
     }
 
-    private <T> CompletableFuture<T> send(Action action, boolean reused) {
-        long submittedNs = loop.nanoTime();
+    private <T> CompletableFuture<T> send(Action action, boolean reused, long submittedNs) {
         return call(Submissions.limitFor(action.kind, settings.window()), (Call<T> call) -> {
             call.isQuote = action.isQuote();
             if (!core.submit(action, call.tag, reused, submittedNs, submittedNs)) {
@@ -323,13 +351,24 @@ public final class HalyardClient implements AutoCloseable {
         });
     }
 
-    /** Its shard may be one that no gateway has yet told this client of. */
-    private boolean mayYetBeListed(String symbol) {
-        return !wasReady && !listing().instrumentsBySymbol().containsKey(symbol);
+    /** It goes on in a task of its own, since a future would swallow what the listener throws. */
+    private void subscribeOnceListed(List<String> symbols, Cursors from, MarketListener listener) {
+        long turn = ++feedTurn;
+        var unused = lookup.ask(symbols)
+                .thenAccept(failure -> loop.execute(() -> {
+                    if (stopped != null || turn != feedTurn) {
+                        return;
+                    }
+                    if (failure.isEmpty()) {
+                        subscribe(symbols, from, listener);
+                    } else {
+                        MarketFeed.tellRefusal(failure.get().reason(), listener, onNotice);
+                    }
+                }));
     }
 
-    private static <T> CompletableFuture<T> noGateway() {
-        return CompletableFuture.failedFuture(new HalyardException(Failure.NO_GATEWAY));
+    private boolean isOnOwnThread() {
+        return Thread.currentThread() == thread;
     }
 
     private CompletableFuture<List<RestingOrder>> openOrders(int account, int instrument) {
@@ -373,7 +412,7 @@ public final class HalyardClient implements AutoCloseable {
 
     /** Uses the core on its thread or, once that has ended, on this one. */
     private <T> T ask(Supplier<T> question) {
-        if (Thread.currentThread() == thread) {
+        if (isOnOwnThread()) {
             return question.get();
         }
         Optional<T> answer = call(Integer.MAX_VALUE, (Call<T> call) -> call.onAnswer(question.get()))
@@ -389,7 +428,7 @@ public final class HalyardClient implements AutoCloseable {
         if (stopped == null) {
             stopped = reason;
         }
-        if (Thread.currentThread() == thread) {
+        if (isOnOwnThread()) {
             core.close();
         } else {
             loop.execute(core::close);

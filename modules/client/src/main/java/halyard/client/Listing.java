@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What gateways have said: the venue, its instruments and the firm's accounts. */
+/** What gateways have said: the venue, its instruments and the firm's accounts. To be sure of a new symbol, take a {@link HalyardClient#freshListing}. */
 public record Listing(
         long venueId,
         int shardCount,
@@ -20,17 +20,17 @@ public record Listing(
     /** What one tick of a price and one lot of a quantity stand for. */
     public record Terms(BigDecimal tick, BigDecimal lot) {}
 
-    /** Throws {@link IllegalArgumentException} for a symbol that isn't listed. */
+    /** Throws {@link IllegalArgumentException} for a symbol that this listing lacks. */
     public Terms termsOf(String symbol) {
         return find(termsBySymbol, symbol);
     }
 
-    /** Throws {@link IllegalArgumentException} for a symbol that isn't listed. */
+    /** Throws {@link IllegalArgumentException} for a symbol that this listing lacks. */
     public int shardOf(String symbol) {
         return Sharding.shardOf(instrumentOf(symbol), shardCount);
     }
 
-    /** Throws {@link IllegalArgumentException} for a symbol that isn't listed. */
+    /** Throws {@link IllegalArgumentException} for a symbol that this listing lacks. */
     public int instrumentOf(String symbol) {
         return find(instrumentsBySymbol, symbol);
     }
@@ -59,7 +59,8 @@ public record Listing(
     private static <V> V find(Map<String, V> bySymbol, String symbol) {
         V value = bySymbol.get(symbol);
         if (value == null) {
-            throw new IllegalArgumentException("no gateway has told this client of an instrument '" + symbol + "'");
+            throw new IllegalArgumentException("no gateway has told this client of an instrument '" + symbol
+                    + "'; if it is new, use freshListing()");
         }
         return value;
     }

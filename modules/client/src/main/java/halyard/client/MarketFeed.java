@@ -77,6 +77,10 @@ final class MarketFeed implements FeedListener {
 
     @Override
     public void onRefused(String reason) {
+        tellRefusal(reason, listener, onNotice);
+    }
+
+    static void tellRefusal(String reason, MarketListener listener, Consumer<String> onNotice) {
         onNotice.accept("the subscription was refused: " + reason);
         listener.onRefused(reason);
     }

@@ -1,5 +1,7 @@
 package halyard.client;
 
+import halyard.clientprotocol.sbe.ListingCompleteDecoder;
+import halyard.clientprotocol.sbe.ListingRequestEncoder;
 import halyard.clientprotocol.sbe.MassCancelEncoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
@@ -29,7 +31,7 @@ import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Order status, open orders, risk controls and mass cancels. Each is asked until it is answered, or a later call that it could undo has been sent. */
+/** Order status, open orders, listings, risk controls and mass cancels. Each is asked until it is answered, or a later call that it could undo has been sent. */
 final class Queries {
     /** Queries, and as many mass cancels beside them. */
     static final int MAX_OPEN = 1024;
@@ -116,6 +118,17 @@ final class Queries {
 
     void risk(int account, int instrument, Reply<AccountRisk> reply) {
         ask(new RiskQuery(account, instrument, reply));
+    }
+
+    void freshListing(Reply<Listing> reply) {
+        ask(new ListingQuery(reply));
+    }
+
+    void onListingComplete(DirectBuffer frame, Listing listing) {
+        var in = new ListingCompleteDecoder().wrapAndApplyHeader(frame, 0, header);
+        if (find(in.request()) instanceof ListingQuery query) {
+            query.answer(listing);
+        }
     }
 
     void onRiskChanged(DirectBuffer frame) {
@@ -389,6 +402,33 @@ final class Queries {
                     .instrument(instrument)
                     .clientId(clientId)
                     .limit());
+        }
+    }
+
+    /** An action may be waiting for it, so it is tried only once, and only with a gateway at hand. */
+    private final class ListingQuery extends Query<Listing> {
+        boolean isSetBack = connection == null;
+
+        ListingQuery(Reply<Listing> reply) {
+            super(0, 0, reply);
+            expiryNs = loop.nanoTime() + SymbolLookup.limitNs(settings);
+        }
+
+        @Override
+        void send(Connection to) {
+            var out = new ListingRequestEncoder().wrapAndApplyHeader(to.claim(0), 0, to.header);
+            to.commit(out.request(request).limit());
+        }
+
+        @Override
+        void setBack() {
+            super.setBack();
+            isSetBack = true;
+        }
+
+        @Override
+        boolean isOvertaken() {
+            return isSetBack;
         }
     }
 

@@ -18,7 +18,9 @@ import halyard.clientprotocol.sbe.GenerationOfferEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
 import halyard.clientprotocol.sbe.InvalidEncoder;
 import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.ListingCompleteEncoder;
 import halyard.clientprotocol.sbe.ListingEncoder;
+import halyard.clientprotocol.sbe.ListingRequestDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MassCancelDecoder;
@@ -146,6 +148,7 @@ final class ScriptedGateway implements Duty {
     Consumer<Attempt> onAttempt = attempt -> {};
     Runnable onSubscribed = () -> {};
     LongConsumer onQuery = request -> {};
+    LongConsumer onListingRequest = this::completeListing;
     Runnable onLogon = () -> {};
     String key = KEY;
     /** How old a heartbeat's clock is by the time that the client reads it. */
@@ -495,6 +498,17 @@ final class ScriptedGateway implements Duty {
         sendListing(session, Map.of(instrument, symbol));
     }
 
+    void completeListing(long request) {
+        if (reachable[0] && reachable[1]) {
+            session.commit(new ListingCompleteEncoder()
+                    .wrapAndApplyHeader(claim(), 0, header)
+                    .request(request)
+                    .limit());
+        } else {
+            reject(request, 0, SiteCode.NONE);
+        }
+    }
+
     private void sendListing(Link link, Map<Integer, String> listed) {
         var out = new ListingEncoder().wrapAndApplyHeader(link.claim(256), 0, header);
         var entries = out.instrumentsCount(listed.size());
@@ -600,6 +614,10 @@ final class ScriptedGateway implements Duty {
                         passBarrier(in.shard());
                     }
                 }
+                case ListingRequestDecoder.TEMPLATE_ID ->
+                    onListingRequest.accept(new ListingRequestDecoder()
+                            .wrapAndApplyHeader(frame, 0, headerIn)
+                            .request());
                 case PingDecoder.TEMPLATE_ID -> onPing.run();
                 default -> {}
             }

@@ -58,6 +58,29 @@ class LaggingSourceTest {
     }
 
     @Test
+    void aListingIsCompleteOnlyWithWhatWasJustListed() {
+        RawClient client = venue.logOn(1);
+        venue.run(500);
+        listBehindWestsBack();
+
+        client.send(client.listingRequest());
+        catchUpSoon();
+
+        assertThat(client.answers).containsExactly("5 are listed");
+    }
+
+    @Test
+    void aListingThatCannotBeShownCompleteIsRejected() {
+        RawClient client = venue.logOn(1);
+        venue.shard.in(Site.WEST).isAlone = true;
+
+        client.send(client.listingRequest());
+        venue.run(1900);
+
+        assertThat(client.answers).singleElement().asString().startsWith("reject");
+    }
+
+    @Test
     void anAccountThatWasJustGrantedIsNotCalledAnothers() {
         RawClient client = venue.logOn(TestVenue.OTHER_KEY, 1);
         venue.shard.in(Site.WEST).stalled = true;

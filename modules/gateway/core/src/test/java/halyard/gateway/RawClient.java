@@ -18,7 +18,9 @@ import halyard.clientprotocol.sbe.GenerationOfferDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
 import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.ListingCompleteDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
+import halyard.clientprotocol.sbe.ListingRequestEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MassCancelEncoder;
@@ -254,6 +256,13 @@ final class RawClient implements LinkHandler {
                 .limit());
     }
 
+    byte[] listingRequest() {
+        return encode(frame -> new ListingRequestEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(++request)
+                .limit());
+    }
+
     byte[] unsubscription() {
         return encode(frame ->
                 new UnsubscribeEncoder().wrapAndApplyHeader(frame, 0, out).limit());
@@ -297,6 +306,7 @@ final class RawClient implements LinkHandler {
                         .instruments()
                         .forEach(instrument -> symbols.add(instrument.symbol()));
             }
+            case ListingCompleteDecoder.TEMPLATE_ID -> answers.add(symbols.size() + " are listed");
             case LogonAcceptedDecoder.TEMPLATE_ID -> {
                 accepted = true;
                 var answer = new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, in);

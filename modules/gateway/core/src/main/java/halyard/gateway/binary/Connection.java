@@ -308,6 +308,19 @@ final class Connection extends EncodingClient implements LinkHandler, Requester 
     }
 
     @Override
+    public void completeListing(long request, Deadline deadline) {
+        Session asker = Objects.requireNonNull(session);
+        asker.permissions.check(
+                port.core.names.ofUntoldSymbols(),
+                deadline.answerByNs(),
+                () -> {
+                    tellNewListings();
+                    port.sessions.listingComplete(link, request);
+                },
+                cause -> asker.reject(request, cause, null));
+    }
+
+    @Override
     public long responsiveForNs() {
         return Presence.RESPONSIVE_NS - silenceNs();
     }

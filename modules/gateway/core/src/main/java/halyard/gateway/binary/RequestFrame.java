@@ -4,6 +4,7 @@ import halyard.clientprotocol.Layout;
 import halyard.clientprotocol.sbe.BarrierDecoder;
 import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
 import halyard.clientprotocol.sbe.GenerationDecoder;
+import halyard.clientprotocol.sbe.ListingRequestDecoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MassCancelDecoder;
 import halyard.clientprotocol.sbe.MassQuoteDecoder;
@@ -66,6 +67,8 @@ final class RequestFrame {
     private static final Layout GENERATION =
             new Layout("Generation", GenerationDecoder.ageMicrosEncodingOffset(), List.of(), 0, 0);
 
+    private static final Layout LISTING =
+            new Layout("ListingRequest", ListingRequestDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout BARRIER = new Layout("Barrier", BarrierDecoder.BLOCK_LENGTH, List.of(), 0, 0);
 
     private static final Layout UNSUBSCRIBE =
@@ -107,6 +110,7 @@ final class RequestFrame {
             case CancelOnDisconnectDecoder.TEMPLATE_ID -> CANCEL_ON_DISCONNECT;
             case GenerationDecoder.TEMPLATE_ID -> GENERATION;
             case BarrierDecoder.TEMPLATE_ID -> BARRIER;
+            case ListingRequestDecoder.TEMPLATE_ID -> LISTING;
             case StartFromDecoder.TEMPLATE_ID -> START_FROM;
             default -> null;
         };

@@ -10,6 +10,7 @@ import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.GenerationDecoder;
 import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.ListingRequestDecoder;
 import halyard.clientprotocol.sbe.MassCancelDecoder;
 import halyard.clientprotocol.sbe.MassQuoteDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
@@ -111,6 +112,10 @@ final class RequestReader {
             case BarrierDecoder.TEMPLATE_ID -> {
                 var barrier = new BarrierDecoder().wrapAndApplyHeader(frame, 0, header);
                 session.barrier(barrier.request(), barrier.shard(), connection.stamp(deadline));
+            }
+            case ListingRequestDecoder.TEMPLATE_ID -> {
+                var in = new ListingRequestDecoder().wrapAndApplyHeader(frame, 0, header);
+                connection.completeListing(in.request(), connection.stamp(deadline));
             }
             default -> {} // A Ping has done its work by arriving.
         }

@@ -19,6 +19,9 @@ interface Requester {
     /** Returns whether the link has gone, with the frame being read, to a thread that serves feeds. */
     boolean leavesForFeed();
 
+    /** Answers once the client has been told all that is listed by now. */
+    void completeListing(long request, Deadline deadline);
+
     void sendHeartbeat();
 
     void onInvalid(long request, String reason);

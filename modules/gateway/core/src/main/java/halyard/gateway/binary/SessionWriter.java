@@ -10,6 +10,7 @@ import halyard.clientprotocol.sbe.EntitlementsEncoder;
 import halyard.clientprotocol.sbe.GenerationOfferEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
 import halyard.clientprotocol.sbe.LaterGenerationEncoder;
+import halyard.clientprotocol.sbe.ListingCompleteEncoder;
 import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
@@ -154,6 +155,13 @@ final class SessionWriter {
                 .shard(shard)
                 .isConnected(Bool.YES)
                 .startedEarlier(Bool.NO)
+                .limit());
+    }
+
+    void listingComplete(Link link, long request) {
+        link.commit(new ListingCompleteEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .request(request)
                 .limit());
     }
 

@@ -44,6 +44,11 @@ public final class FreshNames {
         return nameOn(directory.shards, () -> directory.instruments.bySymbol(symbol) != null);
     }
 
+    /** For a client that is told each listing, and judges symbols itself: any that it hasn't been told by the denial. */
+    public UnknownName ofUntoldSymbols() {
+        return nameOn(directory.shards, () -> false);
+    }
+
     /** It is denied if any of them is. */
     public UnknownName ofInstruments(int... instruments) {
         var shards = new ArrayList<ShardRules>();
