@@ -16,7 +16,11 @@ final class Outcomes {
     private final SavePoints savePoints;
 
     private int overdue;
+    /** All older ones are overdue too. In an overload they are thousands, and a sweep must not visit them again. */
+    private @Nullable Submission newestOverdue;
+
     private long nextSweepNs;
+    private long noAnswerOwedUntilNs;
 
     Outcomes(
             SubmissionTable table,
@@ -48,22 +52,32 @@ final class Outcomes {
             return dueNs;
         }
         nextSweepNs = nowNs + SWEEP_INTERVAL_NS;
-        long oldestSentNs = NEVER;
-        for (Submission old = oldest, newer;
-                old != null && old.serial <= lastSerial && nowNs - old.submittedNs >= oldAfterNs;
-                old = newer) {
-            newer = old.newer;
-            if (old.state == State.IN_FLIGHT) {
-                oldestSentNs = Math.min(oldestSentNs, old.sentNs);
-            }
-            if (old.state != State.DONE && nowNs - old.submittedNs >= patience.ns()) {
-                expire(old);
-            }
+        for (Submission old = oldestUntold();
+                old != null && old.serial <= lastSerial && nowNs - old.submittedNs >= patience.ns();
+                old = oldestUntold()) {
+            expire(old);
         }
-        if (connection != null && oldestSentNs != NEVER) {
-            connection.requireAnswer(oldestSentNs, nowNs);
+        if (connection != null && nowNs >= noAnswerOwedUntilNs) {
+            long sentNs = oldestSendingNs(nowNs);
+            noAnswerOwedUntilNs = sentNs + Connection.LIMIT_AFTER_STALL_NS;
+            connection.requireAnswer(sentNs, nowNs);
         }
         return nextSweepNs;
+    }
+
+    private @Nullable Submission oldestUntold() {
+        return newestOverdue == null ? table.oldest() : newestOverdue.newer;
+    }
+
+    /** Of the attempts in flight, or now if there is none. None was sent before its submission. */
+    private long oldestSendingNs(long nowNs) {
+        long sentNs = nowNs;
+        for (Submission open = table.oldest(); open != null && open.submittedNs < sentNs; open = open.newer) {
+            if (open.state == State.IN_FLIGHT) {
+                sentNs = Math.min(sentNs, open.sentNs);
+            }
+        }
+        return sentNs;
     }
 
     @Nullable
@@ -78,6 +92,9 @@ final class Outcomes {
         }
         submission.overdue = false;
         overdue--;
+        if (submission.equals(newestOverdue)) {
+            newestOverdue = submission.older;
+        }
         table.close(submission);
         table.recycle(submission);
         return true;
@@ -136,10 +153,11 @@ final class Outcomes {
     private void expire(Submission submission) {
         if (submission.state != State.IN_FLIGHT) {
             giveUp(submission);
-        } else if (!submission.overdue) {
+        } else {
             submission.lane.order.onTaken(submission);
             submission.overdue = true;
             overdue++;
+            newestOverdue = submission;
             observer.onUnknown(submission.tag, submission.action, submission.attempts);
             listener.onFailed(submission.tag, submission.action, Failure.IN_DOUBT);
         }

@@ -1,5 +1,6 @@
 package halyard.client;
 
+import static halyard.orders.ActionKind.CANCEL;
 import static halyard.orders.ActionKind.NEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,6 +119,41 @@ class SlowGatewayTest {
         assertThat(scene.answers).containsExactly("1 1 UNKNOWN");
         assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
         assertThat(scene.south.attempts).isEmpty();
+    }
+
+    @Test
+    void theFirstAttemptOfALaterCallIsOwedBeforeAnEarlierCallsSecond() {
+        scene.start(settings -> settings.withPatienceNs(5000 * MS));
+        scene.submit(Scene.action(CANCEL, 1, 1, "early"));
+        scene.run(500);
+        scene.order("later");
+        scene.run(500);
+
+        scene.north.reject(unread.remove());
+        scene.run(1490);
+        assertThat(scene.north.attemptedIds()).containsExactly("early", "later", "early");
+        assertThat(scene.disconnects).isEmpty();
+        scene.run(30);
+
+        assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
+    }
+
+    @Test
+    void eachCallerIsToldOnceAndInTimeWhicheverOverdueAttemptIsAnswered() {
+        scene.start(settings -> settings.withPatienceNs(500 * MS));
+        send(1, 2);
+        scene.run(300);
+        send(1, 1);
+        scene.run(220);
+        assertThat(scene.answers).containsExactly("1 1 UNKNOWN", "2 2 UNKNOWN");
+
+        scene.north.ack(unread.toArray(Attempt[]::new)[1]);
+        scene.run(10);
+        send(1, 1); // It takes the place that the second had in the pool.
+        scene.run(290);
+
+        assertThat(scene.answers).containsExactly("1 1 UNKNOWN", "2 2 UNKNOWN", "3 3 UNKNOWN");
+        assertThat(scene.client.outstanding()).isOne();
     }
 
     @Test
