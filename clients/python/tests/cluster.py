@@ -14,9 +14,9 @@ ROOT = Path(__file__).resolve().parents[3]
 _TLS = "-Dhalyard.tls=always"
 
 
-def _free_base_port() -> int:
-    """The first of a hundred free ports, below those that the system hands out by itself."""
-    for base in random.sample(range(20_000, 32_000, 100), 50):
+def free_base_port() -> int:
+    """The first of a hundred free ports, above the console tests' and below those that the system hands out."""
+    for base in random.sample(range(24_000, 32_000, 100), 50):
         with contextlib.suppress(OSError):
             for port in range(base, base + 100):
                 socket.create_server(("127.0.0.1", port)).close()
@@ -30,7 +30,7 @@ class Cluster:
         self.ca_file = self.folder / "ca.pem"
 
     def start(self) -> None:
-        self.run("up", "--shards", "2", "--base-port", str(_free_base_port()))
+        self.run("up", "--shards", "2", "--base-port", str(free_base_port()))
         nodes = json.loads(self.run("status", "--json"))["nodes"]
         self.gateways = [node["http"].replace("http:", "https:") for node in nodes if node.get("http")]
 
@@ -45,7 +45,8 @@ class Cluster:
         return next(line.partition("=")[2] for line in lines if line.startswith(f"firm-{firm}="))
 
     def run(self, command: str, *words: str) -> str:
-        environment = {**os.environ, "HALYARD_JAVA_OPTS": _TLS, "HALYARD_NODE_JAVA_OPTS": _TLS}
+        options = f"{os.environ.get('HALYARD_JAVA_OPTS', '')} {_TLS}"
+        environment = {**os.environ, "HALYARD_JAVA_OPTS": options, "HALYARD_NODE_JAVA_OPTS": _TLS}
         arguments = [str(ROOT / "halyard"), *command.split(), "--dir", str(self.folder), *words]
         done = subprocess.run(arguments, env=environment, capture_output=True, text=True, timeout=600)
         if done.returncode:

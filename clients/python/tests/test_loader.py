@@ -17,6 +17,7 @@ from halyard.loader.follower import Follower
 from halyard.loader.rows import Json, Rows
 from halyard.loader.store import Database, Store, await_lock, connect
 
+from .cluster import free_base_port
 from .postgres import Loader, postgres
 
 AWKWARD = "\"',);--\\N"
@@ -196,8 +197,7 @@ class CommandTest(unittest.TestCase):
             self.assertEqual(voided, [(4, AWKWARD)])
 
     def test_each_end_gives_a_silent_connection_up_within_ten_seconds(self) -> None:
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
+        port = free_base_port()
         with postgres(tcp_port=port), connect(f"host=127.0.0.1 port={port} user=test dbname=postgres") as database:
             settings = database.execute("select name, setting::int from pg_settings where name like 'tcp%'")
             server = {name: value for name, value in settings}

@@ -16,5 +16,11 @@
       <artifactId>halyard-venue</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-fake-runtime</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

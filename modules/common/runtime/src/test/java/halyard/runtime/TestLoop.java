@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,7 +24,8 @@ final class TestLoop implements AutoCloseable, LinkHandler {
     static final Duty IDLE = nowNs -> Long.MAX_VALUE;
 
     final NettyLoop loop;
-    final Address address = freeAddress();
+    private final Socket reservation = reservePort();
+    final Address address = new Address("127.0.0.1", reservation.getLocalPort());
     private final BlockingQueue<String> reports = new LinkedBlockingQueue<>();
 
     TestLoop(Transport transport, long spinNs) {
@@ -89,6 +90,11 @@ final class TestLoop implements AutoCloseable, LinkHandler {
     @Override
     public void close() {
         loop.close();
+        try {
+            reservation.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A handler that acts on frames, and reports its link's end. */
@@ -123,9 +129,13 @@ final class TestLoop implements AutoCloseable, LinkHandler {
         return bytes.array();
     }
 
-    private static Address freeAddress() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Address("127.0.0.1", socket.getLocalPort());
+    /** Linux gives a bound port to no other socket that asks for any, yet lets a listener that names it share it. */
+    private static Socket reservePort() {
+        try {
+            var socket = new Socket();
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            return socket;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.fakeruntime.FreePorts;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.BlockingLink;
@@ -115,7 +116,7 @@ class SecureLinksTest {
         assertThat(ask(fromOld, "a")).isEqualTo("south [ENGINE] a");
         assertThat(ask(south, north, "b")).isEqualTo("old [ENGINE] b");
 
-        Address moved = TestVenue.freeAddress();
+        Address moved = FreePorts.one();
         files.edit(text -> text.replace(north.toString(), moved.toString()));
         assertThatThrownBy(() -> files.read().credentials().ofNode("north")).hasMessageContaining("north has moved");
         Authority.renew(files.file, List.of("north"));
@@ -135,7 +136,7 @@ class SecureLinksTest {
     void aFeedNodeIsNoGateway() throws IOException {
         files.edit(text -> text
                 + "\n[[feed]]\nname = \"feed\"\nsite = \"north\"\naddress = \"%s\"\nhttp = \"%s\"\n"
-                        .formatted(TestVenue.freeAddress(), TestVenue.freeAddress()));
+                        .formatted(FreePorts.one(), FreePorts.one()));
         Authority.renew(files.file, List.of("feed"));
         Credentials all = files.read().credentials();
         keep(new EchoNode("north", all.ofNode("north"), north, false));

@@ -78,7 +78,7 @@ final class Rehearsal {
                 real.tuning());
     }
 
-    static Address freeAddress() throws IOException {
+    private static Address freeAddress() throws IOException {
         try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
         }

@@ -16,6 +16,7 @@ import halyard.clientprotocol.sbe.SiteCode;
 import halyard.clientprotocol.sbe.StatusCode;
 import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.clientprotocol.sbe.UnknownEncoder;
+import halyard.fakeruntime.FreePorts;
 import halyard.flow.FlowFile;
 import halyard.flow.FlowScope;
 import halyard.runtime.Address;
@@ -43,7 +44,7 @@ class DoubtsTest {
 
     @Test
     void aRowInDoubtIsAbandonedOnlyIfTheReportsShowThatItWasNeverSequenced() throws IOException {
-        Address address = Rehearsal.freeAddress();
+        Address address = FreePorts.one();
         List<Firm> firms = List.of(new Firm(1, "a", 1, 1000, List.of()));
         Venue venue = Rehearsal.behind(
                 address,

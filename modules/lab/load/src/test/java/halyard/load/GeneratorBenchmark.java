@@ -1,5 +1,6 @@
 package halyard.load;
 
+import halyard.fakeruntime.FreePorts;
 import halyard.flow.FlowScope;
 import halyard.flow.Phase;
 import halyard.flow.Profile;
@@ -35,7 +36,7 @@ public final class GeneratorBenchmark {
     public static void main(String[] arguments) throws IOException {
         var gateways = new ArrayList<GatewayNode>();
         for (Site site : Site.values()) {
-            gateways.add(new GatewayNode("stand-in-" + site, site, Rehearsal.freeAddress()));
+            gateways.add(new GatewayNode("stand-in-" + site, site, FreePorts.one()));
         }
         List<Firm> firms = IntStream.range(0, FIRMS)
                 .mapToObj(i -> new Firm(i + 1, "f" + i, i * ACCOUNTS_A_FIRM + 1, (i + 1) * ACCOUNTS_A_FIRM, List.of()))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import halyard.fakeruntime.FreePorts;
 import halyard.flow.FlowFile;
 import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
@@ -52,7 +53,7 @@ class LoadRunTest {
 
     @BeforeEach
     void startGateway() throws IOException {
-        Address address = Rehearsal.freeAddress();
+        Address address = FreePorts.one();
         List<Firm> firms = List.of(
                 new Firm(1, "a", 1, 1000, List.of()),
                 new Firm(2, "b", 1001, 2000, List.of()),

@@ -1,5 +1,6 @@
 package halyard.relay;
 
+import halyard.fakeruntime.FreePorts;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
@@ -45,9 +45,9 @@ public final class RelayBenchmark {
         var target = new Address("127.0.0.1", server.socket().getLocalPort());
         var routes = new ArrayList<Route>();
         for (int i = 0; i < CONNECTIONS; i++) {
-            routes.add(new Route(Site.NORTH, freeAddress(), target));
+            routes.add(new Route(Site.NORTH, FreePorts.one(), target));
         }
-        new Relay(RelaySettings.between(Site.NORTH, Site.SOUTH, freeAddress()), System.err::println).start(routes);
+        new Relay(RelaySettings.between(Site.NORTH, Site.SOUTH, FreePorts.one()), System.err::println).start(routes);
         for (Route route : routes) {
             var entrance = new InetSocketAddress(
                     route.entrance().host(), route.entrance().port());
@@ -98,11 +98,5 @@ public final class RelayBenchmark {
                 .filter(thread -> thread.getThreadName().startsWith("link-"))
                 .mapToLong(thread -> threads.getThreadCpuTime(thread.getThreadId()))
                 .sum();
-    }
-
-    private static Address freeAddress() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Address("127.0.0.1", socket.getLocalPort());
-        }
     }
 }

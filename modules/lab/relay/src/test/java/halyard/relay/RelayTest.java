@@ -7,6 +7,7 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.fakeruntime.FreePorts;
 import halyard.runtime.Address;
 import halyard.runtime.Security;
 import java.io.IOException;
@@ -33,8 +34,8 @@ class RelayTest {
     private static final int SILENCE_MS = 200;
 
     private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    private final Address entrance = freeAddress();
-    private final RelaySettings settings = RelaySettings.between(NORTH, SOUTH, freeAddress());
+    private final Address entrance = FreePorts.one();
+    private final RelaySettings settings = RelaySettings.between(NORTH, SOUTH, FreePorts.one());
     private final RelayControl control = new RelayControl(settings.control(), Security.NONE);
     private final List<AutoCloseable> resources = new ArrayList<>(List.of(server));
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -161,7 +162,7 @@ class RelayTest {
 
     @Test
     void aBlockedRouteHoldsItsOwnBytesAndNoOthers() throws Exception {
-        Address otherEntrance = freeAddress();
+        Address otherEntrance = FreePorts.one();
         Address target = new Address("127.0.0.1", server.getLocalPort());
         Relay relay = new Relay(settings, failures::add);
         resources.add(relay);
@@ -274,11 +275,5 @@ class RelayTest {
 
     private static Duration since(long startNs) {
         return Duration.ofNanos(System.nanoTime() - startNs);
-    }
-
-    private static Address freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Address("127.0.0.1", socket.getLocalPort());
-        }
     }
 }
