@@ -43,15 +43,17 @@ class UnsentIdsTest extends VenueTest {
             // It opens a session, and is refused at once for its account.
             requests.append(RawSocket.post("/v1/orders/cancel", with(action(1, "x", "y"), "'session':" + session)));
         }
-        requests.append(RawSocket.post("/v1/orders/replace", with(action(201, "b", "a"), TERMS + ",'session':2000")))
-                .append(RawSocket.post("/v1/orders/cancel", with(action(201, "c", "b"), "'session':1,'first_id':'a'")));
+        String amendments = RawSocket.post("/v1/orders/replace", with(action(201, "b", "a"), TERMS + ",'session':2000"))
+                + RawSocket.post("/v1/orders/cancel", with(action(201, "c", "b"), "'session':1,'first_id':'a'"));
         try (var socket = new RawSocket(north.address())) {
             socket.write(requests.toString().replace("key-1", "key-2"));
             for (int i = 0; i < SESSIONS_OF_A_FIRM; i++) {
                 socket.response();
             }
+            // Only now, or a slow gateway would shed the replace for the pipeline before it, and close the connection.
+            socket.write(amendments.replace("key-1", "key-2"));
 
-            assertThat(socket.response()).startsWith("HTTP/1.1 429");
+            assertThat(socket.response()).startsWith("HTTP/1.1 429").contains("\"retry_after_ms\":1000");
             assertThat(socket.response()).contains("\"outcome\":\"cancelled\"");
         }
     }
