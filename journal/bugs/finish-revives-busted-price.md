@@ -10,4 +10,4 @@
 
 **Cost.** `--finish` reads the whole history once, on a shard that has such books.
 
-**Test.** `ReleasedVenueTest.finishingAnUpgradeRestoresTheLastPrices`.
+**Test.** `ReleasedUpgradeTest.finishingAnUpgradeRestoresTheLastPrices`.

@@ -38,5 +38,5 @@ Each side of a trade updates a row; not measured. Up to 68 MB of each shard's pa
 
 ## Test
 
-`PositionsTest`, `RaisedPositionsTest` and `ReleasedVenueTest.finishingAnUpgradeCountsTheDaysPositions`. The reference book now counts all of the day's trades. The command's recount of one firm was run by hand on real processes, since it takes 800,000 trades.
+`PositionsTest`, `RaisedPositionsTest` and `ReleasedUpgradeTest.finishingAnUpgradeCountsTheDaysPositions`. The reference book now counts all of the day's trades. The command's recount of one firm was run by hand on real processes, since it takes 800,000 trades.
 `PositionsTest.aFirmThatHasPassedItsShareOfPositionsCanHaveAFirstLimit` shows the refusal, and is expected to fail.

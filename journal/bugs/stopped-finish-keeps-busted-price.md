@@ -10,4 +10,4 @@
 
 **Cost.** It reads the early history twice if there are such busts.
 
-**Test.** `ReleasedVenueTest.finishingAnUpgradeRestoresTheLastPrices`.
+**Test.** `ReleasedUpgradeTest.finishingAnUpgradeRestoresTheLastPrices`.

@@ -12,4 +12,4 @@
 
 **Cost.** While a book has had orders but no trade, the command reads all of that early history, archive included. Until it has run, the prices are missing. The static reference follows at the next end of a day.
 
-**Test.** `ReleasedVenueTest.finishingAnUpgradeRestoresTheLastPrices`.
+**Test.** `ReleasedUpgradeTest.finishingAnUpgradeRestoresTheLastPrices`.

@@ -11,8 +11,9 @@
   <description>The halyard command.</description>
 
   <properties>
-    <!-- One test cluster for each 16 cores. -->
-    <forkCount>0.0625C</forkCount>
+    <!-- How many test clusters run at once, and for how many cores each is sized (-1 is all). .ci/run sets both. -->
+    <halyard.clusters>0.0625C</halyard.clusters>
+    <halyard.clusterCores>-1</halyard.clusterCores>
   </properties>
 
   <dependencies>
@@ -58,6 +59,10 @@
             <id>default-test</id>
             <configuration>
               <excludedGroups>timed</excludedGroups>
+              <forkCount>${halyard.clusters}</forkCount>
+              <!-- So that ReleasedVenueTest, the longest, starts early. -->
+              <runOrder>reversealphabetical</runOrder>
+              <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -XX:ActiveProcessorCount=${halyard.clusterCores}</argLine>
             </configuration>
           </execution>
           <!-- Tests that hold a cluster to a time limit run with no other beside them. -->

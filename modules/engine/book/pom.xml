@@ -10,6 +10,11 @@
   <artifactId>halyard-book</artifactId>
   <description>The matching engine.</description>
 
+  <properties>
+    <!-- Later modules wait for these tests. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>

@@ -10,6 +10,11 @@
   <artifactId>halyard-engine</artifactId>
   <description>A shard replica: admission, sequencing, matching and checkpoints.</description>
 
+  <properties>
+    <!-- Later modules wait for these tests. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>

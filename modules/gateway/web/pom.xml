@@ -10,6 +10,11 @@
   <artifactId>halyard-web</artifactId>
   <description>Orders, queries and streams over HTTP and WebSocket.</description>
 
+  <properties>
+    <!-- Later modules wait for these tests. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>

@@ -12,7 +12,7 @@
 
   <properties>
     <!-- Most of its tests use one thread, and the cluster tests wait for them. -->
-    <forkCount>0.1C</forkCount>
+    <forkCount>0.2C</forkCount>
   </properties>
 
   <dependencies>

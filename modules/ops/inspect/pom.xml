@@ -10,6 +10,11 @@
   <artifactId>halyard-inspect</artifactId>
   <description>Reads a replica's folder: verify, compare, trace, export and back up.</description>
 
+  <properties>
+    <!-- Later modules wait for these tests. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import halyard.testbed.ClusterFolder;
 import halyard.testbed.ClusterPlan;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -132,11 +132,13 @@ class ClusterCommandsTest {
         assertThat(folder).isEmptyDirectory();
     }
 
-    private void upWithOneShard() {
-        Object basePort = Objects.requireNonNull(
-                new ClusterPlan(1, null, null, null).onFreePorts().basePort());
-        Run.of("up", "--dir", folder, "--shards", 1, "--feeds", 1, "--base-port", basePort)
-                .succeeds();
+    /** With no warm-up, since these tests send no load. */
+    private void upWithOneShard() throws IOException {
+        ClusterFolder.openOrCreate(
+                folder, new ClusterPlan(1, null, null, null).withFeeds(1).onFreePorts());
+        Path file = folder.resolve("venue.toml");
+        Files.writeString(file, Files.readString(file).replaceFirst("warm_up_seconds = .*", "warm_up_seconds = 0"));
+        Run.of("up", "--dir", folder).succeeds();
     }
 
     private void fault(String... words) {

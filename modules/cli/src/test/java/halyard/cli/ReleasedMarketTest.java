@@ -26,7 +26,7 @@ class ReleasedMarketTest {
 
     @BeforeEach
     void unzip() throws IOException {
-        ReleasedVenueTest.unzip(Path.of("src/test/releases", release + "-market.zip"), folder);
+        OnAReleasedVenue.unzip(Path.of("src/test/releases", release + "-market.zip"), folder);
     }
 
     /** Verifying matches the journal again, from its start or its checkpoint, and compares each block with the stored one. */
