@@ -410,6 +410,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [`--verify-only` passed a chain whose base had lost its files](verify-only-passes-lost-files.md)
 - [West's dead device for the journal looked well until West was needed](west-dead-log-device-looks-well.md)
 - [`resume` said "no effect" of an override that had used up an era](withdrawn-override-uses-era.md)
+- [A replica that was healing said "halted", and advised `resume`](healing-replica-advises-resume.md)
 - [A restored folder often lacked the index's ranges](restore-lacks-ranges.md)
 - [A slice that bad memory made wrong was copied to a peer](wrong-index-slice-spreads.md)
 - [A shard began again though its commit logs survived](log-on-device-unseen.md)

@@ -42,6 +42,10 @@ final class Obstacles {
             if (!missing.heard && nowNs - startNs < timeouts.deadLinkNs()) {
                 return "has yet to hear " + missing.site;
             }
+            String ofHealing = pledges.noteOfHealing(present, nowNs);
+            if (!ofHealing.isEmpty()) {
+                return ofHealing;
+            }
             return "halted: a replica restarted without its witness while " + missing.site + " is away. "
                     + remediesWithout(missing.site);
         }

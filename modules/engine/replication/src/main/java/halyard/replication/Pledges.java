@@ -261,11 +261,51 @@ public final class Pledges {
             if ((isOwn || line.isShunning())
                     && line.isPresent(nowNs)
                     && !otherThan(line).isPresent(nowNs)) {
-                return "halted: " + (isOwn ? self.site : line.peer.site) + " is pledged to " + missing
-                        + ", which is away. " + Obstacles.remediesWithout(missing);
+                String bond = (isOwn ? self.site : line.peer.site) + " is pledged to " + missing + ", which is away. ";
+                if (!isOwn) {
+                    return bond + "Its own note says whether a keeper can free it";
+                }
+                String ofKeeper = noteOfKeeper(keeper.nonce(), id, Ruling.BROKEN, nowNs);
+                return ofKeeper.isEmpty()
+                        ? "halted: " + bond + Obstacles.remediesWithout(missing)
+                        : bond + "It " + ofKeeper;
             }
         }
         return "";
+    }
+
+    /**
+     * For operators, if a pledge may yet heal this replica or its only peer. Otherwise empty. Only the one that recovers can
+     * reach the keeper, so only it can tell that none will.
+     */
+    String noteOfHealing(Peer peer, long nowNs) {
+        PledgeLine line = lineTo(peer);
+        if (line.held != 0) {
+            return "holds " + peer.site + "'s pledge. That replica's note says whether it can heal by it";
+        }
+        if (!isInNewLife()) {
+            return "";
+        }
+        if (peer.said.nonceHeard() != self.nonce) {
+            return "catching up"; // The peer has yet to say what it holds.
+        }
+        return noteOfKeeper(line.said.heldKeeper(), line.said.held(), Ruling.SEALED, nowNs);
+    }
+
+    /** Empty if that ruling can't come. A keeper dials its replica, which takes up to a second after a restart. */
+    private String noteOfKeeper(long nonce, long pledge, Ruling wanted, long nowNs) {
+        Ruling ruling = keepers.rulingOn(pledge);
+        if (nonce == 0 || (ruling != Ruling.NONE && ruling != wanted)) {
+            return "";
+        }
+        if (ruling == wanted || keepers.isAlive(KeeperLinks.Keeper.knownBy(nonce), nowNs)) {
+            return "waits for its pledge's keeper to answer";
+        }
+        List<String> unreached = recall.unreached(nowNs);
+        return unreached.isEmpty()
+                ? ""
+                : "waits for " + String.join(" and ", unreached) + ", which may keep its pledge."
+                        + " If this lasts, mend the link, or start any that has stopped";
     }
 
     /** The holder's side. */

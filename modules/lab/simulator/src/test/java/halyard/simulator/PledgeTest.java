@@ -8,6 +8,7 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What heals while a site is away, and what a pledge must not hold up. {@link PledgeSafetyTest} has what must wait. */
@@ -32,6 +33,54 @@ final class PledgeTest extends PledgeScenario {
 
         assertThat(trade(north, 1).sequence()).isEqualTo(sequence + 1);
         assertThat(timesLogged("goes on by its pledge")).isOne();
+    }
+
+    @Test
+    void noOverrideIsAdvisedWhileAKeeperMayYetHealIt() {
+        isolate(west);
+        awaitPledges(north, south);
+        south.losePower();
+        cutKeeperOf(south);
+        south.startIfDown();
+
+        assertNeitherAdvisesAnOverride(north, south);
+        assertThat(south.replica().note()).contains("which may keep its pledge");
+        joinKeeperOf(south);
+        assertNeitherAdvisesAnOverride(north, south);
+
+        trade(north, 1);
+    }
+
+    @Test
+    void noOverrideIsAdvisedWhileAKeeperMayYetFreeIt() {
+        isolate(west);
+        awaitPledges(north, south);
+        south.kill();
+        north.losePower();
+        network.heal();
+        cutKeeperOf(south);
+        south.startIfDown();
+
+        assertNeitherAdvisesAnOverride(south, west);
+        assertThat(south.replica().note()).contains("is pledged to north", "which may keep its pledge");
+        joinKeeperOf(south);
+        assertNeitherAdvisesAnOverride(south, west);
+
+        trade(south, 1);
+    }
+
+    @Test
+    void anOverrideIsAdvisedOnceTheKeeperIsKnownToBeGone() {
+        isolate(west);
+        awaitPledges(north, south);
+        south.losePower();
+        restartKeeperOf(south);
+        south.startIfDown();
+
+        assertHalted(north);
+
+        assertThat(south.replica().note()).startsWith("halted: a replica restarted without its witness");
+        assertThat(north.replica().note()).startsWith("holds south's pledge");
     }
 
     @Test
@@ -332,6 +381,18 @@ final class PledgeTest extends PledgeScenario {
         trade(north, 1);
     }
 
+    private void assertNeitherAdvisesAnOverride(SimulatedReplica one, SimulatedReplica other) {
+        var pair = List.of(one, other);
+        boolean isAdvised = world.runUntil(
+                () -> pair.stream()
+                        .anyMatch(replica ->
+                                replica.isUp() && replica.replica().note().contains("halyard resume")),
+                4 * SECOND);
+        assertThat(isAdvised)
+                .as(() -> one.replica().note() + "; " + other.replica().note())
+                .isFalse();
+    }
+
     private long haltUnderSouthsPledge() {
         isolate(west);
         long sequence = trade(north, 5).sequence();
@@ -344,7 +405,7 @@ final class PledgeTest extends PledgeScenario {
 
         assertHalted(south);
         assertThat(south.replica().note()).startsWith("halted: south is pledged to north, which is away");
-        assertThat(west.replica().note()).isEqualTo(south.replica().note());
+        assertThat(west.replica().note()).startsWith("south is pledged to north, which is away. Its own note");
         return sequence;
     }
 }
