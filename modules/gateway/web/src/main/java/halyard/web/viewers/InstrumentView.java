@@ -59,7 +59,8 @@ final class InstrumentView {
     /** Null if there is nothing new. */
     byte @Nullable [] next(Channel channel, int levels) {
         if (channel == Channel.TRADES) {
-            return has(channel) ? nextTrades(trades.summary()) : null;
+            // A stream that has begun keeps up with a node that catches up, since the tape holds a trade only briefly.
+            return (has(channel) || !unopened.contains(channel)) ? nextTrades(trades.summary()) : null;
         }
         if (!channel.needsBook()) {
             TradeSummary summary = trades.summary();

@@ -45,6 +45,26 @@ class BurstTest implements Viewer.Output {
     }
 
     @Test
+    void aStreamMissesNoTradeWhileItsNodeReadsWhatItHasSkipped() {
+        var viewer = new Viewer(hub, new Watch(List.of(INSTRUMENT), List.of(Channel.TRADES), 1, 1), this, () -> true, 0);
+        viewer.serve(0, new BitSet());
+        int skipped = 5 * TICKS_A_SECOND;
+
+        trades.pause();
+        trades.begin(skipped, 0);
+        for (int tick = 1; tick <= skipped; tick++) {
+            trade(10);
+            trades.advance(sequence, 0, 1);
+            viewer.serve(tick, new BitSet());
+            if (tick % TICKS_A_SECOND == 0) {
+                trades.trim();
+            }
+        }
+
+        assertThat(heard).hasSameSizeAs(made).isEqualTo(made);
+    }
+
+    @Test
     void otherChannelsKeepToTheIntervalDuringABurst() {
         trade(100_000);
         watch(List.of(Channel.TRADES, Channel.TICKER), TICKS_A_SECOND, 2 * TICKS_A_SECOND, 1);
