@@ -1,4 +1,4 @@
-# A gateway that skipped a gap forgot what closed connections still owed
+# A gateway that began a shard anew forgot what closed connections still owed
 
 **Found by** a model tester, on real processes, before 0.5.0 was released.
 
@@ -6,10 +6,24 @@
 The first session's order was never cancelled, and the second's fill never came again, though no process had died. A third session lost its orders before its grace was over, since the time of its leaving was forgotten too.
 
 **Cause.** To skip, a core replaces its whole side of the shard. That took with it the lease, which holds the owed requests, and the queue of writes to sessions' records. Neither has to do with the stream.
-A core that starts afresh after a replica's alarm lost them in the same way.
+A replica's alarm, an operator's `resume` or `recover`, and an internal error lost them in the same way.
 
-**Fix.** Within an era, the new side takes over both. What was under way on the old links fails, and is tried again as after any broken link.
+**Fix.** No debt lives in a core's side of a shard any more. The core keeps each `ShardLease`. A closed FIX connection already kept its own withdrawal, and its `RecordSlot` now notices a new side and reads the record afresh.
 
-They are still dropped when an operator's override begins an era, since they name positions and generations of a history that may be lost, and when a core restarts after an internal error.
+| option | result |
+| --- | --- |
+| Hand the queue of writes to the new side. | Built first, within an era only. A queued write may come of a record that is lost, and after an error the queue may be half changed. |
+| **Keep what is wanted, and work out each write again.** | Chosen. It serves all four causes. |
 
-**Tests.** Two in `LongCutTest`, which fail without the fix. The tester's three scripts pass.
+A debt may name lost history, so four rules apply in a new era:
+
+- A request for a guard keeps its generation, which the primary judges as ever. Ranks rise with each era, so a later program still passes it.
+- It forgets the position of the disconnect that it had heard of. That could pass for a later one, and the guard would run out twice.
+- A withdrawal takes no mark for its own, since the slot's versions are given out again. It only lowers the mark that it finds, and writes none if it finds none.
+- Its write dates that mark in the new era. So it notes that the history has changed, and after a skipped era goes back to position 0, as the next logon would have.
+
+**What is still dropped.** A lease that an internal error has come through, since the error might otherwise recur in every turn.
+After an override, the primary also refuses an owed guard if the session's guard has already run out under that generation, or if it is a sharer's and the holder that it names is lost. It can't tell those from a late copy.
+A FIX name's copy on another shard is no debt: if it is dropped, that name's next logon writes it.
+
+**Tests.** `DebtsTest`, of which six cases failed with the first fix, two in `LongCutTest` and one in `FailuresTest`. The tester's three scripts passed on the first fix.

@@ -9,6 +9,8 @@ import halyard.gateway.directory.Login;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.session.Client;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.Session;
+import halyard.gateway.session.Tenure;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.lang.reflect.InvocationHandler;
@@ -69,6 +71,22 @@ class FailuresTest {
         assertThat(before.answers).containsExactly("close UNAVAILABLE");
         assertThat(after.answers).containsExactly("a RESTED #1");
         assertThat(venue.survived).hasSize(1);
+    }
+
+    @Test
+    void aFailureOfALeaseDoesNotComeAgainAfterTheRestart() {
+        venue.survives = true;
+        GatewayCore core = venue.startCore();
+        Session session = core.open(
+                Objects.requireNonNull(core.authenticate(TestVenue.KEY)), 1, List.of(), LookupsTest.deafClient());
+        session.tenure.begin(Tenure.Claim.SHARES);
+        session.generation = -1; // No message can carry that.
+        session.tenure.cancelOnDisconnect(1000);
+
+        venue.run(1000);
+
+        assertThat(venue.survived).hasSize(1);
+        assertThat(core.canReach(0)).isTrue();
     }
 
     @Test

@@ -4,15 +4,13 @@ import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.base.GatewaySettings;
-import halyard.gateway.queries.SessionRecords;
 import halyard.gateway.session.GatewayCore;
+import halyard.gateway.session.NumberOwner;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Tenure;
-import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Phase;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -102,14 +100,13 @@ class LongCutTest {
     @Test
     void aRecordThatWasInUseBeforeASkipCanBeReadAfterIt() {
         GatewayCore core = venue.startCore();
-        SessionRecords records = core.shards[0].records;
-        var answers = new ArrayList<Boolean>();
+        var owner = new NumberOwner(core.shards, 1, 64_500, () -> {});
 
         missAndReturn(OVER_SMALL);
-        records.read(SessionKey.of(1, 1), record -> answers.add(record != null));
+        owner.find();
         venue.run(200);
 
-        assertThat(answers).containsExactly(true);
+        assertThat(owner.find()).isTrue();
     }
 
     private void missAndReturn(int entries) {

@@ -3,6 +3,7 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.Setting;
 import halyard.orders.Site;
@@ -50,6 +51,34 @@ class RepeatsAndRateTest {
         venue.run(1500);
 
         assertThat(openOrders()).isEqualTo(orders.subList(0, 10));
+    }
+
+    @Test
+    void aResubmissionThatASkipHasDroppedHoldsUpNoLaterOrder() {
+        venue.shard.replicas.forEach(replica -> {
+            replica.swallowing = true;
+            replica.holdingEvents = true;
+        });
+        client.resubmit(orders.get(0));
+        venue.run(50);
+        client.hangUp();
+        venue.restElsewhere(2, "missed", (int) GatewaySettings.TINY.smallGap() + 1);
+        venue.world.network().resetDialledLinksOf(venue.gateway);
+        venue.run(1500);
+        venue.shard.replicas.forEach(replica -> {
+            replica.swallowing = false;
+            replica.holdingEvents = false;
+        });
+        RawClient next = venue.logOn(1);
+        venue.run(300);
+
+        orders.subList(1, 7).forEach(next::submit);
+        venue.run(100);
+
+        assertThat(next.answers)
+                .hasSize(6)
+                .filteredOn(answer -> answer.contains("RATE_LIMIT"))
+                .hasSize(1);
     }
 
     private List<Action> openOrders() {

@@ -90,7 +90,11 @@ public final class FakeChannelLoop extends ChannelLoop implements ForwardingLoop
 
     @Override
     public void survive(String remedy, RuntimeException cause) {
-        fail(cause);
+        try {
+            loop.survive(remedy, cause);
+        } catch (RuntimeException unexpected) {
+            fail(unexpected);
+        }
     }
 
     @Override

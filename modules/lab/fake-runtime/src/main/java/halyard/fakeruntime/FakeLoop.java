@@ -64,6 +64,9 @@ public final class FakeLoop implements Loop {
     private @Nullable Duty duty;
     private @Nullable Consumer<Throwable> failureHandler;
     private Activity activity = Activity.IDLE;
+    private @Nullable Consumer<RuntimeException> survivalHandler;
+    private @Nullable Runnable wakeHook;
+
     private UnaryOperator<Address> redirect = UnaryOperator.identity();
     private double slowness = 1;
     private long busyUntilNs;
@@ -220,6 +223,24 @@ public final class FakeLoop implements Loop {
         failureHandler = handler;
     }
 
+    /** With a handler, the process goes on after what it means to {@link #survive}, as a real one does. */
+    public void onSurvival(Consumer<RuntimeException> handler) {
+        survivalHandler = handler;
+    }
+
+    @Override
+    public void survive(String remedy, RuntimeException failure) {
+        if (first.survivalHandler == null) {
+            throw failure;
+        }
+        first.survivalHandler.accept(failure);
+    }
+
+    /** It runs whenever a thread of the process is woken, and can stand for a bug by throwing. */
+    public void setWakeHook(@Nullable Runnable hook) {
+        wakeHook = hook;
+    }
+
     @Override
     public long nanoTime() {
         return clock.nanoTime();
@@ -292,6 +313,9 @@ public final class FakeLoop implements Loop {
 
     @Override
     public void wake() {
+        if (first.wakeHook != null) {
+            first.wakeHook.run();
+        }
         turnAlarm.ringBy(busyUntilNs);
     }
 

@@ -37,6 +37,15 @@ final class FixReader {
         return CLIENT_ID.matcher(heard()).results().map(found -> found.group(1)).toList();
     }
 
+    /** That takes back every receipt that it has given. */
+    void askForAllAgain() {
+        caller.sendFix(1, "2", "7=1|16=0");
+    }
+
+    void close() {
+        caller.close();
+    }
+
     void answerTestRequests() {
         Matcher request = TEST_REQUEST.matcher(heard());
         while (!isLoggedOut() && request.find(answeredUpTo)) {

@@ -75,6 +75,10 @@ final class TextCaller implements LinkHandler {
         write(message + "10=%03d\1".formatted(message.chars().sum() % 256));
     }
 
+    void close() {
+        link.close();
+    }
+
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
         heard.append(frame.getStringWithoutLengthAscii(0, length).replace('\1', '|'));

@@ -108,7 +108,7 @@ final class Admission {
         describe(attempt, sender, request, action, deadline, naming);
         attempt.sender = sender;
         attempt.resubmission = resubmission;
-        attempt.hasLoan = resubmission && withinRate && !urgent && rates.lend(sender.key);
+        attempt.lender = resubmission && withinRate && !urgent ? rates.lend(sender.key) : null;
         attempt.awaitedLoans = awaitedLoans;
         attempts.add(attempt);
         if (resubmission) {

@@ -17,6 +17,11 @@ public final class CoreOrders {
         return repeats.work();
     }
 
+    /** A shard's attempts have been dropped, and will never end. No session is open. */
+    public void onAttemptsDropped() {
+        rates.forgetLoans();
+    }
+
     /** For a core that starts anew. */
     public void clear() {
         repeats.clear();

@@ -6,6 +6,7 @@ import halyard.runtime.Loop;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each session of a limited firm to its rate, over all shards and protocols. A new connection gets no new allowance.
@@ -14,7 +15,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class RateLimits {
     private static final long BURST_NS = 1_000_000_000;
 
-    private static final class Allowance {
+    static final class Allowance {
         /** See {@link SharedLimits#allowanceOf}. */
         final AtomicLong wholeNs;
 
@@ -65,25 +66,31 @@ final class RateLimits {
         }
     }
 
-    /** Makes a loan of what the session has just taken. Returns false if it has never had a limit. */
-    boolean lend(int session) {
+    /** Makes a loan of what the session has just taken. Returns null if it has never had a limit. */
+    @Nullable
+    Allowance lend(int session) {
         Allowance allowance = known.get(session);
         if (allowance != null) {
             allowance.loans++;
         }
-        return allowance != null;
+        return allowance;
     }
 
     /** Does nothing if the attempt has none. */
     void endLoan(Attempt attempt, boolean isRepeat) {
-        if (attempt.hasLoan) {
-            attempt.hasLoan = false;
-            Allowance allowance = known.computeIfAbsent(attempt.action.session, shared);
+        Allowance allowance = attempt.lender;
+        if (allowance != null) {
+            attempt.lender = null;
             allowance.endedLoans++;
             if (isRepeat) {
                 allowance.wholeNs.addAndGet(-allowance.costNs);
             }
         }
+    }
+
+    /** No order waits any longer for those made so far. */
+    void forgetLoans() {
+        known.clear();
     }
 
     /** For {@link Attempt#awaitedLoans}. It is 0 if all have ended. */

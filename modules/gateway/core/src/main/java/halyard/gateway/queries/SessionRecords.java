@@ -30,22 +30,15 @@ public final class SessionRecords {
     private static final long RETRY_NS = 100_000_000;
 
     private final Loop loop;
+    private final Queries queries;
     private final Line reads = new Line(false);
     private final Line writes = new Line(true);
     private final Map<Object, Runnable> retries = new LinkedHashMap<>();
-    private Queries queries;
     private long nextRetryNs = Long.MIN_VALUE;
 
     public SessionRecords(Loop loop, Queries queries) {
         this.loop = loop;
         this.queries = queries;
-    }
-
-    /** The links of the earlier queries have closed, so what was under way on them fails. All that waits goes on. */
-    public void moveTo(Queries successor) {
-        queries = successor;
-        reads.failSent();
-        writes.failSent();
     }
 
     /** The answer is that of the replica which the gateway follows, so it may be stale. */
@@ -87,7 +80,7 @@ public final class SessionRecords {
     private final class Line {
         private final boolean isOfWrites;
         private final ArrayDeque<Request> waiting = new ArrayDeque<>();
-        private @Nullable Message sent;
+        private boolean isBusy;
 
         Line(boolean isOfWrites) {
             this.isOfWrites = isOfWrites;
@@ -99,22 +92,16 @@ public final class SessionRecords {
         }
 
         void work() {
-            if (sent == null && !waiting.isEmpty()) {
+            if (!isBusy && !waiting.isEmpty()) {
+                isBusy = true;
                 int count = Math.min(waiting.size(), SessionRecord.MAX_IN_A_MESSAGE);
-                sent = new Message(
-                        this, Stream.generate(waiting::remove).limit(count).toList());
-                queries.start(sent);
-            }
-        }
-
-        void failSent() {
-            if (sent != null) {
-                sent.onFailed(RejectCause.UNREACHABLE);
+                queries.start(new Message(
+                        this, Stream.generate(waiting::remove).limit(count).toList()));
             }
         }
 
         void wakeIfDue() {
-            if (sent == null && !waiting.isEmpty()) {
+            if (!isBusy && !waiting.isEmpty()) {
                 loop.wake();
             }
         }
@@ -170,7 +157,7 @@ public final class SessionRecords {
 
         private void end() {
             finish();
-            line.sent = null;
+            line.isBusy = false;
             line.wakeIfDue();
         }
     }

@@ -1,6 +1,7 @@
 package halyard.gateway.session;
 
 import halyard.gateway.orders.OrderListener;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /** Tells a failure of the core from one of an adapter. */
@@ -24,5 +25,10 @@ final class CoreFailures {
             }
         }
         return frames.length == 0; // Compiled code leaves out the trace of an exception that it throws often.
+    }
+
+    static boolean passedThrough(Throwable failure, Class<?> part) {
+        return Arrays.stream(failure.getStackTrace())
+                .anyMatch(frame -> frame.getClassName().equals(part.getName()));
     }
 }

@@ -94,7 +94,7 @@ public final class GatewayCore implements Duty {
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         presence = new Presence(context.loop(), clock, shards);
-        Arrays.setAll(shards, index -> new Shard(context, links, index, 0, logins, instruments, orders, news, null));
+        Arrays.setAll(shards, index -> newShard(index, 0, new ShardLease(context)));
         barriers = new Barriers(context, shards);
         keyLease = new KeyLeaseRenewals(logins.lease);
         directory = new DirectoryCopies(context, logins, instruments, byShard(shard -> shard.rules));
@@ -117,6 +117,10 @@ public final class GatewayCore implements Duty {
                 barriers,
                 ticks);
         startCarryingTrips();
+    }
+
+    private Shard newShard(int index, int era, ShardLease lease) {
+        return new Shard(context, links, index, era, logins, instruments, orders, news, lease);
     }
 
     private <T> ByShard<T> byShard(Function<Shard, T> part) {
@@ -349,7 +353,7 @@ public final class GatewayCore implements Duty {
         }
     }
 
-    /** Trusts nothing that the failure may have left half changed. A gateway stores nothing, so nothing is lost. */
+    /** Trusts nothing that the failure may have left half changed. So the leases stay, unless it came of one and might recur for ever. */
     private void restart(RuntimeException failure) {
         context.loop().survive("ends its sessions and starts anew", failure);
         List<Session> ended = sessions.forsakeAll();
@@ -357,8 +361,9 @@ public final class GatewayCore implements Duty {
         orders.clear();
         feeds.clear();
         context.limits().giveAllBack();
+        boolean isOfALease = CoreFailures.passedThrough(failure, ShardLease.class);
         for (Shard shard : shards) {
-            replace(shard, false);
+            replace(shard, isOfALease ? new ShardLease(context) : shard.lease);
         }
         sessions.tellForsaken(ended);
     }
@@ -377,7 +382,7 @@ public final class GatewayCore implements Duty {
         outdated.log("starts afresh in era " + outdated.latestEra() + ", because " + cause + " it");
         String reason = cause + " shard " + outdated.index + "; log on again with the cursors";
         sessions.forEach(session -> session.end(EndCause.OUTDATED, reason));
-        replace(outdated, outdated.latestEra() == outdated.era());
+        replace(outdated, outdated.lease);
         directory.onNews();
     }
 
@@ -400,27 +405,18 @@ public final class GatewayCore implements Duty {
         String reason =
                 "the gateway has long been out of touch with shard " + behind.index + "; log on again with the cursors";
         sessions.forEach(session -> session.end(EndCause.UNAVAILABLE, reason));
-        replace(behind, true);
+        replace(behind, behind.lease);
         shards[behind.index].reports.start(primary.position, primary.historyOffset);
         shards[behind.index].replicas.rememberSourcesOf(behind.replicas);
         directory.onNews();
     }
 
-    private void replace(Shard outdated, boolean keepsDebts) {
+    /** No session may be open. What closed ones owe the shard is in the lease, or in a {@link RecordSlot}'s user. */
+    private void replace(Shard outdated, ShardLease lease) {
         outdated.replicas.close();
+        orders.onAttemptsDropped();
         instruments.forget(outdated.rules.definitions);
-        var next = new Shard(
-                context,
-                links,
-                outdated.index,
-                outdated.latestEra(),
-                logins,
-                instruments,
-                orders,
-                news,
-                keepsDebts ? outdated : null);
-        shards[outdated.index] = next;
-        next.records.moveTo(next.queries);
+        shards[outdated.index] = newShard(outdated.index, outdated.latestEra(), lease);
         startCarryingTrips();
         chores.hurry();
     }

@@ -88,6 +88,6 @@ public final class NumberOwner {
     }
 
     private RecordSlot slotOn(int shard, Runnable onNews) {
-        return new RecordSlot(shards[shard], key, SessionValue.Slot.OWNER, onNews);
+        return new RecordSlot(shards, shard, key, SessionValue.Slot.OWNER, onNews);
     }
 }

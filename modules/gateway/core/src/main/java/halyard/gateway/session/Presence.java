@@ -124,7 +124,7 @@ public final class Presence {
 
         private void announce(Attendance changed) {
             for (Shard shard : shards) {
-                shard.lease.put(changed);
+                shard.lease.put(changed, shard.records);
             }
         }
     }

@@ -9,17 +9,23 @@ import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.shardprotocol.SessionWrite;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One slot of a session's record on one shard. Its user asks again whenever there is news, and now and then. */
+/**
+ * One slot of a session's record on one shard. Its user asks again whenever there is news, and now and then. If the core begins the
+ * shard anew, the record is read again, since it may be of a lost history.
+ */
 public final class RecordSlot {
     private static final long RETRY_NS = 20_000_000;
 
     private final AwakeClock clock;
-    private final SessionRecords records;
+    private final Shard[] shards;
     private final int session;
     private final SessionValue.Slot slot;
     private final Runnable onNews;
+    private Shard shard;
+    private boolean startsFresh;
     private @Nullable SessionRecord record;
     private long freshPosition;
     private boolean isAsking;
@@ -28,27 +34,29 @@ public final class RecordSlot {
     private boolean metFullDisk;
 
     /** {@code onNews} is called from inside the core. */
-    RecordSlot(Shard shard, int session, SessionValue.Slot slot, Runnable onNews) {
+    RecordSlot(Shard[] shards, int index, int session, SessionValue.Slot slot, Runnable onNews) {
+        this.shards = shards;
+        shard = shards[index];
         clock = shard.context.clock();
         this.session = session;
         this.slot = slot;
         this.onNews = onNews;
-        records = shard.records;
     }
 
-    /** One whose first reading has all that was written before now. It is of no use once {@code asker} has ended. */
-    public static RecordSlot fresh(Shard shard, Caller asker, int session, SessionValue.Slot slot, Runnable onNews) {
-        var made = new RecordSlot(shard, session, slot, onNews);
-        made.isAsking = true;
-        shard.reports.fresh.await(() -> !asker.isOpen(), position -> {
-            made.freshPosition = position;
-            made.read();
-        });
+    /** One whose first reading has all that was written before now. That is given up if {@code asker} ends. */
+    public static RecordSlot fresh(
+            Shard[] shards, int index, Caller asker, int session, SessionValue.Slot slot, Runnable onNews) {
+        var made = new RecordSlot(shards, index, session, slot, onNews);
+        made.startsFresh = true;
+        made.readFresh(() -> !asker.isOpen());
         return made;
     }
 
     /** Reads the record if it must. Returns whether it is known, and {@link #write} may be called. */
     public boolean isReady() {
+        if (!shard.equals(shards[shard.index])) {
+            reopen();
+        }
         if (isAsking || clock.nowNs() < retryNs) {
             return false;
         }
@@ -80,7 +88,7 @@ public final class RecordSlot {
     public void write(String text, long generation) {
         var write = new SessionWrite(new SessionValue(session, slot, version() + 1, text), generation);
         isAsking = true;
-        records.write(write, answer -> {
+        shard.records.write(write, answer -> {
             if (take(answer)) {
                 onWritten(write);
             }
@@ -102,8 +110,9 @@ public final class RecordSlot {
         return metFullDisk;
     }
 
-    /** It tries until the shard has answered, and needs no more turns. */
+    /** It needs no more turns, and tries until the shard has answered or the core begins it anew. */
     void setUnlessItIs(String text) {
+        SessionRecords records = shards[shard.index].records;
         Runnable retry = () -> records.retryLater(session, () -> setUnlessItIs(text));
         records.read(session, answer -> {
             if (!take(answer)) {
@@ -121,9 +130,28 @@ public final class RecordSlot {
     /** Finds out what others have written since. Call it only when it {@link #isReady}. */
     public void read() {
         isAsking = true;
-        records.read(session, answer -> {
+        shard.records.read(session, answer -> {
             take(answer);
             onNews.run();
+        });
+    }
+
+    /** What was under way is never answered, and a write may yet be taken. */
+    private void reopen() {
+        shard = shards[shard.index];
+        record = null;
+        freshPosition = 0;
+        isAsking = false;
+        if (startsFresh) {
+            readFresh(() -> false);
+        }
+    }
+
+    private void readFresh(BooleanSupplier hasEnded) {
+        isAsking = true;
+        shard.reports.fresh.await(hasEnded, position -> {
+            freshPosition = position;
+            read();
         });
     }
 

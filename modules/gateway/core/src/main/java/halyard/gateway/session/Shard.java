@@ -39,7 +39,6 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
 public final class Shard implements ReplicaListener, Scan.Observer, AckListener {
@@ -65,7 +64,9 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
     public final Queries queries;
     public final SessionRecords records;
 
-    public final ShardLease lease;
+    /** It outlives this object. */
+    final ShardLease lease;
+
     final ShardOrders orders;
 
     public final ShardRules rules;
@@ -84,11 +85,7 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
     private long trailsWholeFrom = Long.MAX_VALUE;
     private int latestEra;
 
-    /**
-     * Replicas in an era before {@code era} are not believed.
-     *
-     * @param earlier one of the same era that this replaces. What closed connections still owe the shard stays owed.
-     */
+    /** Replicas in an era before {@code era} are not believed. */
     Shard(
             Context context,
             CoreLinks links,
@@ -98,9 +95,10 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
             Instruments instruments,
             CoreOrders core,
             Listener listener,
-            @Nullable Shard earlier) {
+            ShardLease lease) {
         this.listener = listener;
         this.context = context;
+        this.lease = lease;
 
         this.index = index;
         this.era = era;
@@ -109,10 +107,9 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
         replicas = new Replicas(links, index, eventFilter, this);
         queries = new Queries(context, replicas);
 
-        records = earlier == null ? new SessionRecords(context.loop(), queries) : earlier.records;
+        records = new SessionRecords(context.loop(), queries);
         rules = new ShardRules(context, instruments, replicas);
 
-        lease = earlier == null ? new ShardLease(context, records) : earlier.lease;
         ranks = new Ranks(context.loop(), queries, replicas);
 
         streams = new Streams(context, logins, queries, records, eventFilter, rules, this, this);
@@ -171,7 +168,7 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
         long waitNs = Math.min(backlogNs, reports.work());
         records.work();
         waitNs = Math.min(waitNs, ranks.work());
-        lease.work(replicas.primary());
+        lease.work(replicas.primary(), era);
         return Math.min(waitNs, queries.waitNs());
     }
 

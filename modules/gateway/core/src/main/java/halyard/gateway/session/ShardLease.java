@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request for cancel-on-disconnect is <em>owed</em> until the shard has journaled it, or has said that it is too late. So it
  * outlives its connection. One without a generation has no place in the order, so it then counts only under the holder that this gateway knew of.
+ * The core keeps this object when it begins the shard anew.
  */
-public final class ShardLease {
+final class ShardLease {
     /** A sleeping loop may be late, and the primary expects to hear every 60 ms. */
     private static final long RENEWAL_NS = 40_000_000;
 
@@ -50,7 +51,6 @@ public final class ShardLease {
     final Departures departures = new Departures();
 
     private final Context context;
-    private final SessionRecords records;
     private final Long2ObjectHashMap<Member> byConnection = new Long2ObjectHashMap<>();
     /** By session, the latest closed connection whose request is owed. */
     private final Int2ObjectHashMap<Member> closed = new Int2ObjectHashMap<>();
@@ -62,14 +62,16 @@ public final class ShardLease {
     private @Nullable ReplicaLink told;
     private int toldReconnects;
     private int toldEpoch;
+    /** Of the members' positions. */
+    private int era;
+
     private long renewalNs = Long.MIN_VALUE;
 
-    public ShardLease(Context context, SessionRecords records) {
-        this.records = records;
+    ShardLease(Context context) {
         this.context = context;
     }
 
-    void put(Attendance entry) {
+    void put(Attendance entry, SessionRecords records) {
         Member member = byConnection.computeIfAbsent(entry.connection, (long absent) -> new Member(entry));
         if (entry.asksForGuard && (entry.graceMs != member.askedMs || entry.generation > member.holder)) {
             member.askedMs = entry.graceMs;
@@ -92,7 +94,7 @@ public final class ShardLease {
         return member != null && member.isGuarded;
     }
 
-    public void onGuarded(long connection, int graceMs) {
+    void onGuarded(long connection, int graceMs) {
         Member member = byConnection.get(connection);
         if (member != null && member.askedMs == graceMs) {
             member.isGuarded = true;
@@ -101,7 +103,7 @@ public final class ShardLease {
     }
 
     /** {@code disconnect} is the one that a request must name, or 0. */
-    public void onUnguarded(long connection, long disconnect) {
+    void onUnguarded(long connection, long disconnect) {
         Member member = byConnection.get(connection);
         if (member == null) {
             return;
@@ -116,14 +118,19 @@ public final class ShardLease {
         }
     }
 
-    public void onHolder(int session, long holder) {
+    void onHolder(int session, long holder) {
         Member member = closed.get(session);
         if (member != null && member.holder < holder) {
             settle(member);
         }
     }
 
-    public void work(@Nullable ReplicaLink primary) {
+    void work(@Nullable ReplicaLink primary, int presentEra) {
+        if (era != presentEra) {
+            era = presentEra;
+            // A lost position could pass for a later disconnect, and the guard would run out twice.
+            byConnection.values().forEach(member -> member.disconnect = 0);
+        }
         long nowNs = context.clock().turnNs();
         boolean isDue = nowNs >= renewalNs && !byConnection.isEmpty();
         if (isDue) {

@@ -89,6 +89,11 @@ public record Mark(
                 rejected.with(earlier.rejected));
     }
 
+    /** It then confirms no report. */
+    Mark fromTheStart() {
+        return new Mark(0, firstUnanswered, ceiling, changeUntold, replays, writer, answered, RejectedReports.NONE);
+    }
+
     Mark withoutReceipt() {
         Writer.Start start = writer.start();
         long first = Math.min(position, start.position());

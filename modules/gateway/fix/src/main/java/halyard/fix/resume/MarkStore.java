@@ -48,7 +48,7 @@ final class MarkStore {
         this.context = context;
         this.shard = shard;
         var kind = context.logon().dropCopy() ? SessionValue.Slot.DROP_COPY_MARK : SessionValue.Slot.FIX_MARK;
-        slot = RecordSlot.fresh(context.core().shards[shard], session, keyOf(context), kind, context.stir());
+        slot = RecordSlot.fresh(context.core().shards, shard, session, keyOf(context), kind, context.stir());
     }
 
     /** A drop copy's marks are in that record too, though it reads as session 0. */

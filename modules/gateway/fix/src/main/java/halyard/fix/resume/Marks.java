@@ -274,7 +274,7 @@ public final class Marks {
 
     /** For a connection that has ended. It goes on by itself until the journal has every withdrawal. */
     public void finishWithdrawals() {
-        shards.stream().filter(ShardCursor::owesWithdrawal).forEach(shard -> shard.advance(false));
+        shards.forEach(ShardCursor::finishWithdrawal);
         if (owesWithdrawal()) {
             context.thread().stir(this::finishWithdrawals);
         }

@@ -45,6 +45,7 @@ public final class ShardCursor {
     private long positionAtTakeover;
 
     private @Nullable Mark atLogon;
+    private int eraAtLogon;
     private Writer.Start ownStart = Writer.UNKNOWN.start();
 
     private boolean started;
@@ -188,6 +189,24 @@ public final class ShardCursor {
                 lookedNs = context.core().awakeNs();
                 store.readAgain();
             }
+        }
+    }
+
+    /** For a connection that has ended. It may have outlived its era, whose versions of the slot are given out again. */
+    void finishWithdrawal() {
+        if (!owesWithdrawal || !store.isReady()) {
+            return;
+        }
+        MarkStore.Stored stored = store.latest();
+        if (stored == null) {
+            owesWithdrawal = false; // A resume has lost the false receipt too.
+        } else if (cuts().includeAllAfter(stored.era())) {
+            hasLostMark |= eraAtLogon < context.core().era(shard);
+            Mark ofLogon = Objects.requireNonNull(atLogon);
+            // Once the mark is of this era, the next logon can't tell that.
+            writeEarned(
+                    Objects.requireNonNull(earned),
+                    cuts().soFar().skipsAnyAfter(stored.era()) ? ofLogon.fromTheStart() : ofLogon);
         }
     }
 
@@ -425,6 +444,7 @@ public final class ShardCursor {
                 writer,
                 from.answered(),
                 start.rejected());
+        eraAtLogon = era;
         store.write(atLogon);
     }
 

@@ -46,7 +46,8 @@ class BurstTest implements Viewer.Output {
 
     @Test
     void aStreamMissesNoTradeWhileItsNodeReadsWhatItHasSkipped() {
-        var viewer = new Viewer(hub, new Watch(List.of(INSTRUMENT), List.of(Channel.TRADES), 1, 1), this, () -> true, 0);
+        var viewer =
+                new Viewer(hub, new Watch(List.of(INSTRUMENT), List.of(Channel.TRADES), 1, 1), this, () -> true, 0);
         viewer.serve(0, new BitSet());
         int skipped = 5 * TICKS_A_SECOND;
 
