@@ -186,7 +186,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [After a reset of FIX numbers, lost requests were never asked for](fix-reset-hides-lost-requests.md)
 - [A pipelined mass cancel passed the queries before it](mass-cancel-passes-query.md)
 - [Cancel-on-disconnect that was asked for during a cut left orders open](option-at-logon-never-armed.md)
-- [A gateway that skipped a gap forgot what closed connections still owed](skip-drops-debts.md)
+- [A gateway that began a shard anew forgot what closed connections still owed](skip-drops-debts.md)
 - [One disconnect cancelled twice, and took later orders](owed-guard-fires-twice.md) †
 - [A connection that was left cut its successor's grace short](owed-guard-shortens-grace.md) †
 - [A session's only program was told that a later one had taken over](program-is-its-own-rival.md)
@@ -345,6 +345,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [One firm's lists of open orders got another's refused](one-firms-lists-refuse-anothers.md)
 - [After many sessions had ended, a takeover stalled its shard](past-sessions-stall-takeover.md)
 - [Repeats used up the rate limit](repeats-use-up-rate-limit.md)
+- [After a skip, orders past the rate limit were rejected late for good](skip-leaks-rate-loans.md)
 - [A replica kept a sighting for each millisecond that it had to catch up](early-sightings-have-no-limit.md) †
 
 ## Replication, storage and disaster recovery
@@ -538,6 +539,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A slow but steady clearing reader was closed as too slow](steady-clearing-reader-closed.md)
 - [The trades stream dropped every trade of a large uncross](trades-stream-drops-large-uncross.md)
 - [A short link fault cost a steady viewer most of its trades](trades-stream-gap-after-link-fault.md)
+- [After a skip, a steady viewer's trades had a gap](trades-stream-gap-after-skip.md)
 - [After an order with over 100 fills, the trades stream started empty](trades-stream-starts-empty.md)
 - [A quiet stream came seconds late through ordinary HTTP clients](unchunked-stream-comes-late.md)
 - [Every primary dropped every feed node's link, many times a second](primaries-drop-every-feed-node.md) †
