@@ -118,3 +118,4 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [costs](costs.md) | Comparing two builds on one core of a busy machine, and finding garbage on an order's path. |
 | [link-relay](link-relay.md) | Delay and partitions between local processes. |
 | [test-bed](test-bed.md) | Twelve processes on two cores. |
+| [ci](ci.md) | Running the tests side by side, and two that failed by chance. |
