@@ -70,9 +70,10 @@ async def break_things(arguments: argparse.Namespace, cluster: Cluster, log: Rec
 
 
 async def exercise(arguments: argparse.Namespace, cluster: Cluster, log: Record) -> None:
-    scope, gateways = await cluster.create(arguments.base_port, arguments.shards)
+    scope = await cluster.create(arguments.base_port, arguments.shards)
     log.add(scope)
-    venue = Venue(scope, cluster.key, gateways, log, random.Random(arguments.seed))
+    gateways, feed_nodes = await cluster.addresses("gateway"), await cluster.addresses("feed")
+    venue = Venue(scope, cluster.key, gateways, feed_nodes, log, random.Random(arguments.seed))
     async with asyncio.TaskGroup() as tasks:
         workload = Workload(venue, tasks.create_task)
         if arguments.pipeline:

@@ -51,7 +51,7 @@ def _sweeps_of_shard(evidence: Evidence, shard: int, actions: list[Sequenced]) -
     for start, end, count, cancel in sorted(sweeps):
         taken = 0
         while applied < len(actions) and (ack := actions[applied].ack).position <= end:
-            list(replay.apply(actions[applied]))  # What it finds is reported with the matching rules.
+            replay.step(actions[applied])
             applied += 1
             covered = _covers(evidence, cancel, start, (ack.account, ack.instrument, ack.ref_id))
             if ack.cancel_cause == CancelCause.MASS_CANCEL and ack.position > start and covered:

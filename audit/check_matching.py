@@ -9,7 +9,7 @@ from .matcher import Book, Effect
 from .record import Entry
 from .wire import (
     Ack, FeedUpdate, Fill, Kind, OpenOrders, OpenOrdersRequest, Outcome, Rows, SnapshotPart, Status, StatusReply,
-    StatusRequest, Submit, is_venues, key_of,
+    StatusRequest, Submit, Subscribe, is_venues, key_of,
 )
 
 
@@ -20,6 +20,7 @@ class View:
     entry: Entry
     shard: int
     position: int
+    asked: Entry
     request: StatusRequest | OpenOrdersRequest | None = None
     orders: Rows = ()
     sequences: Rows = ()
@@ -27,24 +28,27 @@ class View:
 
 def views(evidence: Evidence) -> Iterator[View]:
     for connection in evidence.connections.values():
-        requests: dict[int, StatusRequest | OpenOrdersRequest] = {}
+        requests: dict[int, tuple[Entry, StatusRequest | OpenOrdersRequest]] = {}
+        subscribed = connection.entries[0]
         snapshots: dict[int, View] = {}
         lists: dict[int, dict[int, View]] = defaultdict(dict)
         for entry in connection.entries:
             told = entry.message
             if isinstance(told, (StatusRequest, OpenOrdersRequest)):
-                requests[told.request] = told
+                requests[told.request] = entry, told
+            elif isinstance(told, Subscribe):
+                subscribed = entry
             elif isinstance(told, StatusReply):
-                request = requests[told.request]
-                yield View(entry, evidence.scope.shard_of(request.instrument), told.position, request)
+                asked, request = requests[told.request]
+                yield View(entry, evidence.scope.shard_of(request.instrument), told.position, asked, request)
             elif isinstance(told, OpenOrders):
-                part = View(entry, told.shard, told.position, requests[told.request])
+                part = View(entry, told.shard, told.position, *requests[told.request])
                 lists[told.request].setdefault(told.shard, part).orders += told.orders
                 if told.last:
                     yield from lists.pop(told.request).values()
             elif isinstance(told, SnapshotPart):
                 if told.first:
-                    snapshots[told.shard] = View(entry, told.shard, told.position)
+                    snapshots[told.shard] = View(entry, told.shard, told.position, subscribed)
                 snapshots[told.shard].orders += told.orders
                 snapshots[told.shard].sequences += told.sequences
                 if told.last:
@@ -79,6 +83,13 @@ class Replay:
             yield Promise.MATCHED, f"{action.seen} for {sent} should be {due}"
         self.events[ack.instrument, ack.sequence] = tuple(effect.events)
         self._expect_fills(ack, effect)
+
+    def step(self, action: Sequenced) -> list[Fill]:
+        """Applies an action, whose faults are reported with the rules, and gives its fills: the taker's first."""
+        list(self.apply(action))
+        ack = action.ack
+        names = ((ack.instrument, ack.sequence, i, maker) for i in range(ack.fill_count) for maker in (False, True))
+        return [self.fills[name] for name in names if name in self.fills]
 
     def _expect_fills(self, ack: Ack, effect: Effect) -> None:
         for index, trade in enumerate(effect.trades):
@@ -173,29 +184,18 @@ def follows_the_rules(evidence: Evidence) -> Violations:
 def answers_from_no_old_disk(evidence: Evidence) -> Violations:
     claims = list(views(evidence))
     for site, killed, restarted in evidence.spans("down"):
-        floors = {
-            shard: max((action.ack.position for action in actions if action.seen.time < killed), default=0)
-            for shard, actions in evidence.shards.items()
-        }
         for view in claims:
             local = evidence.connections[view.entry.connection].site == site
-            if local and view.entry.time > restarted and view.position < floors[view.shard]:
-                yield Promise.RECOVERED, f"{view.entry} is before {floors[view.shard]}, acked before {site} restarted"
+            floor = evidence.acked_before(view.shard, killed)
+            if local and view.entry.time > restarted and view.position < floor:
+                yield Promise.RECOVERED, f"{view.entry} is before {floor}, acked before {site} restarted"
 
 
 def queries_are_fresh(evidence: Evidence) -> Violations:
-    """A query is true at or after every position that any client had seen acked when it was sent."""
-    acked = dict.fromkeys(evidence.shards, 0)
-    floors: dict[int, dict[int, int]] = {}
-    for entry in evidence.entries:
-        if isinstance(message := entry.message, Ack):
-            shard = evidence.scope.shard_of(message.instrument)
-            acked[shard] = max(acked[shard], message.position)
-        elif isinstance(message, (StatusRequest, OpenOrdersRequest)):
-            floors[message.request] = acked.copy()
+    """A query or a snapshot is true at or after every position that any client had seen acked when it was asked for."""
     for view in views(evidence):
-        if view.request and view.position < (floor := floors[view.request.request][view.shard]):
-            yield Promise.FRESH, f"{view.entry} is before {floor}, which was acked before {view.request} was sent"
+        if view.position < (floor := evidence.acked_before(view.shard, view.asked.time)):
+            yield Promise.FRESH, f"{view.entry} is before {floor}, which was acked before {view.asked}"
 
 
 CHECKS = (follows_the_rules, answers_from_no_old_disk, queries_are_fresh)

@@ -6,7 +6,8 @@ from itertools import pairwise
 from .evidence import Attempt, Evidence, Promise, Violations
 from .record import Entry, FixReport, Flood, Trial, Trouble
 from .wire import (
-    Ack, Cause, Close, Closing, Invalid, Kind, MassCancel, MassCancelled, Reject, Subscribe, Unknown, key_of,
+    Ack, Barrier, BarrierPassed, Cause, Close, Closing, Invalid, Kind, MassCancel, MassCancelled, Reject, Subscribe,
+    Unknown, key_of,
 )
 
 LIMIT_S = 2.0
@@ -27,13 +28,15 @@ def _without(start: float, end: float, excuses: Iterable[tuple[str, float, float
 
 
 def _questions(evidence: Evidence) -> Iterator[tuple[Entry, Entry | None]]:
-    """Each attempt and mass cancel, with its first answer."""
+    """Each attempt, mass cancel and barrier, with its first answer."""
     yield from ((attempt.sent, attempt.answer) for attempt in evidence.every_attempt())
     answers = {
         entry.message.request: entry
-        for entry in reversed(evidence.entries) if isinstance(entry.message, (MassCancelled, Reject, Invalid, Unknown))
+        for entry in reversed(evidence.entries)
+        if isinstance(entry.message, (MassCancelled, BarrierPassed, Reject, Invalid, Unknown))
     }
     yield from ((entry, answers.get(cancel.request)) for entry, cancel in evidence.each(MassCancel))
+    yield from ((entry, answers.get(barrier.request)) for entry, barrier in evidence.each(Barrier))
 
 
 def waits(evidence: Evidence) -> Iterator[tuple[float, Entry, Entry | None]]:

@@ -6,8 +6,8 @@ import itertools
 import random
 import struct
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
-from dataclasses import dataclass, field
-from typing import Any
+from dataclasses import dataclass, field, replace
+from typing import Any, Self
 
 from . import wire
 from .dialect import Dialect, Gateway, Holding
@@ -24,11 +24,21 @@ class Venue:
     scope: Scope
     key: str
     gateways: Sequence[Gateway]
+    feed_nodes: Sequence[Gateway]
     record: Record
     chance: random.Random
     numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
     latest: dict[int, int] = field(default_factory=dict)  # the highest acked position of each shard
     executed: dict[int, int] = field(default_factory=dict)  # the same, of what a drop copy shows
+
+    @property
+    def market_nodes(self) -> Sequence[Gateway]:
+        """Each site has two gateways to a feed node, so the feed nodes count twice."""
+        return (*self.gateways, *self.feed_nodes, *self.feed_nodes)
+
+    def off_the_record(self) -> "Venue":
+        """For clients whose messages the checks must not take for those of the workload."""
+        return replace(self, record=Record(), latest={}, executed={})
 
 
 class Client:
@@ -41,6 +51,7 @@ class Client:
         self.positions = dict.fromkeys(range(venue.scope.shards), 0)  # the cursor of the stream that it follows
         self.eras = dict.fromkeys(self.positions, 0)
         self.seen = dict.fromkeys(self.positions, 0)
+        self.nodes = venue.gateways  # that it may connect to
         self.gateway = venue.gateways[0]  # of its latest connection
         self.grace_ms = 0  # of cancel-on-disconnect
         self.away = False  # It sends nothing, and doesn't reconnect.
@@ -82,7 +93,7 @@ class Client:
         while True:
             while self.away:
                 await asyncio.sleep(0.02)
-            gateway = self.venue.chance.choice([g for g in self.venue.gateways if g.site == self._next_site])
+            gateway = self.venue.chance.choice([g for g in self.nodes if g.site == self._next_site])
             self._next_site = self.venue.chance.choice(wire.SITES) if self.roams else self.site
             try:
                 async with asyncio.timeout(1):
@@ -255,6 +266,10 @@ class Subscriber(Client):
     ) -> None:
         super().__init__(venue, name, 0, site, roams, dialect)
         self._unstarted = set(self.positions) if snapshot else set()
+
+    def at_feed_nodes_too(self) -> Self:
+        self.nodes = self.venue.market_nodes
+        return self
 
     def behind(self) -> int:
         return super().behind() + len(self._unstarted)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import json
+import os
 import secrets
 import shutil
 import signal
@@ -65,10 +66,9 @@ class Cluster:
     def data(self, site: str) -> Path:
         return self.folder / "data" / f"{site}-engine"
 
-    async def create(self, base_port: int, shards: int) -> tuple[Scope, list[Gateway]]:
+    async def create(self, base_port: int, shards: int) -> Scope:
         """Starts the default venue, plus a firm and two instruments a shard that are the audit's alone."""
         await self.halyard("up", "--base-port", str(base_port), "--shards", str(shards))
-        await self.halyard("down")
         # The background load gets the venue file as it was, so it never hears of them.
         self._background_folder.mkdir()
         for name in ("venue.toml", "keys.properties", "links.json"):
@@ -83,19 +83,37 @@ class Cluster:
                 f"first_account = {scope.first_account}\nlast_account = {scope.last_account}\n"
                 f'key_digests = ["{hashlib.sha256(self.key.encode()).hexdigest()}"]\n'
             )
-        await self.halyard("up")
         await run_command(ROOT / "halyard", "venue", "apply", self.folder / "venue.toml")
-        gateways = []
-        for node in (await self.status())["nodes"]:
-            if node["kind"] == "gateway":
+        return scope
+
+    async def nodes(self) -> list[Any]:
+        status = await self.status()
+        return [*status["nodes"], *status["feeds"]]
+
+    async def addresses(self, kind: str) -> list[Gateway]:
+        """Of the gateways or the feed nodes."""
+        found = []
+        for node in await self.nodes():
+            if node["kind"] == kind:
                 host, port = node["address"].split(":")
-                http_port, fix_port = (int(node[service].rpartition(":")[2]) for service in ("http", "fix"))
-                gateways.append(Gateway(node["name"], node["site"], host, int(port), http_port, fix_port))
-        return scope, gateways
+                http_port, fix_port = (int((node[service] or "0").rpartition(":")[2]) for service in ("http", "fix"))
+                found.append(Gateway(node["name"], node["site"], host, int(port), http_port, fix_port))
+        return found
+
+    async def terminate(self, name: str) -> None:
+        """Stops a node as systemd would, and waits until it has gone."""
+        async def pid() -> Any:
+            return next(node["pid"] for node in await self.nodes() if node["name"] == name)
+
+        deadline = asyncio.get_running_loop().time() + _WAIT_LIMIT_S
+        os.kill(await pid(), signal.SIGTERM)
+        while await pid():
+            if asyncio.get_running_loop().time() > deadline:
+                raise ClusterError(f"{name} still runs {_WAIT_LIMIT_S} s after SIGTERM")
 
     async def require_running(self, *but: str) -> None:
         """Fails if a node has exited that is not one of these nodes or in one of these sites."""
-        for node in (await self.status())["nodes"]:
+        for node in await self.nodes():
             if node["pid"] is None and node["name"] not in but and node["site"] not in but:
                 raise ClusterError(f"{node['name']} exited by itself")
 
@@ -121,10 +139,11 @@ class Cluster:
         await self.await_replicas("answer", lambda replica: replica["phase"] != "unreachable")
         await self.require_running()
 
-    async def await_replicas(self, what: str, is_ready: Callable[[Any], object]) -> None:
+    async def await_replicas(self, what: str, is_ready: Callable[[Any], object], *away: str) -> None:
+        """Those of the sites that are away are left out."""
         deadline = asyncio.get_running_loop().time() + _WAIT_LIMIT_S
-        while late := [replica for replica in await self.replicas() if not is_ready(replica)]:
-            await self.require_running()
+        while late := [r for r in await self.replicas() if r["site"] not in away and not is_ready(r)]:
+            await self.require_running(*away)
             if asyncio.get_running_loop().time() > deadline:
                 raise ClusterError(f"replicas did not {what} in {_WAIT_LIMIT_S} s: {late}")
 

@@ -1,14 +1,13 @@
 """Offers gateways cursors that they must refuse, and some that they must not. Only the verdicts are recorded."""
 
 import asyncio
-import dataclasses
 import shutil
 
 from . import wire
 from .clients import Client, Trader, Venue
 from .cluster import Cluster, ClusterError
 from .dialect import Dialect, Holding
-from .record import Record, Trial
+from .record import Trial
 from .wire import SITES, Kind, Side, Submit, Tif
 
 _SESSION = 100
@@ -61,7 +60,7 @@ class _Bearer(Client):
 class CursorTrials:
     def __init__(self, venue: Venue, cluster: Cluster) -> None:
         self._record, self._cluster = venue.record, cluster
-        self._venue = dataclasses.replace(venue, record=Record(), latest={}, executed={})
+        self._venue = venue.off_the_record()
         self._instrument = next(i for i in venue.scope.instruments if venue.scope.shard_of(i) == _SHARD)
 
     async def run(self) -> None:

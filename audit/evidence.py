@@ -1,9 +1,11 @@
 """A record, sorted for the checks, and the promises that they hold it to."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import Enum
+from itertools import accumulate
 from typing import TypeVar
 
 from .matcher import is_well_formed
@@ -37,7 +39,10 @@ class Promise(Enum):
     GUARDED = "Cancel-on-disconnect takes the orders of just those who left"
     FIX = "FIX sessions and drop copies are told the same, with no gap"
     RECOVERED = "A restarted node catches up before it votes or answers"
-    FRESH = "A query reflects all that was acked before it"
+    FRESH = "A query or a snapshot reflects all that was acked before it"
+    STARTED = "A stream from now starts between its request and its answer"
+    HISTORY = "A firm's history and pages of fills have every event once"
+    MARKET = "Depth, trades, candles and tickers agree with the books"
     SOUND = "Nodes stay up and recover, and the run ends"
 
 
@@ -95,6 +100,20 @@ class Evidence:
         self.shards: dict[int, list[Sequenced]] = {shard: [] for shard in range(self.scope.shards)}
         for action in sorted(self.sequenced.values(), key=lambda action: action.ack.position):
             self.shards[self.scope.shard_of(action.ack.instrument)].append(action)
+        # When the earliest of each action and those behind it was acked, which never falls.
+        self._acked_from = {
+            shard: list(accumulate((action.seen.time for action in reversed(actions)), min))[::-1]
+            for shard, actions in self.shards.items()
+        }
+
+    def acked_before(self, shard: int, time: float) -> int:
+        """The highest position for which any client had an ack by then."""
+        count = bisect_left(self._acked_from[shard], time)
+        return self.shards[shard][count - 1].ack.position if count else 0
+
+    def asked_at(self, entry: Entry) -> float:
+        """When the request went out that an HTTP connection answers."""
+        return self.connections[entry.connection].entries[0].time
 
     def each(self, kind: type[Message]) -> Iterator[tuple[Entry, Message]]:
         return ((entry, entry.message) for entry in self.entries if isinstance(entry.message, kind))

@@ -14,16 +14,22 @@ from .wire import SITES
 KINDS = (
     "kill-site", "kill-engine", "kill-gateway", "kill-all", "pause-site", "pause-engine", "isolate", "cut",
     "one-way-cut", "empty-disk", "old-disk", "old-disk-alone", "two-empty-disks", "resume", "overload",
+    "stop-engine", "long-cut", "crash-without-site", "empty-disk-without-site", "old-disk-without-site",
 )
 ON_REQUEST = ("handover", "kill-in-backfill")
 _SITES_NAMED = {
     "handover": 0, "kill-all": 0, "overload": 0, "cut": 2, "one-way-cut": 2, "two-empty-disks": 2, "resume": 2,
-    "kill-in-backfill": 0,
+    "kill-in-backfill": 0, "crash-without-site": 2, "empty-disk-without-site": 2, "old-disk-without-site": 2,
 }
+_LONG_CUT_S = 25  # At 100,000 actions a second, the hot shard's gateways then miss over a million entries.
 
 
 def _is_backfilling(replica: Any) -> bool:
     return "counts as a copy" in (replica["note"] or "")
+
+
+def _has_caught_up(replica: Any) -> bool:
+    return replica["phase"] in ("primary", "backup", "seeking") or _is_backfilling(replica)
 
 
 def plan(seed: int, kinds: Sequence[str]) -> Iterator[tuple[str, str, str]]:
@@ -51,6 +57,9 @@ class Faults:
                     await self._restart(site, site)
                 case "kill-engine":
                     await self._restart(engine, site)
+                case "stop-engine":
+                    await self._cluster.terminate(engine)
+                    await self._start_again(engine, site)
                 case "kill-gateway":
                     await self._restart(f"{site}-gateway-1", "")
                 case "kill-all":
@@ -60,6 +69,8 @@ class Faults:
                         await asyncio.sleep(self._chance.choice((0, 1, 3)))
                 case "isolate":
                     await self._cut("isolate", site)
+                case "long-cut":
+                    await self._cut("isolate", site, longer_s=_LONG_CUT_S)
                 case "cut":
                     await self._cut("cut", site, other)
                 case "one-way-cut":
@@ -71,6 +82,13 @@ class Faults:
                     await self._restart(engine, site, lose_disk=True)
                 case "old-disk-alone":
                     await self._old_disk_alone(site, other)
+                case "crash-without-site":
+                    await self._restart_without(site, other, lose_disk=False)
+                case "empty-disk-without-site":
+                    await self._restart_without(site, other, lose_disk=True)
+                case "old-disk-without-site":
+                    await self._copy_disk(site)
+                    await self._restart_without(site, other, lose_disk=True)
                 case "two-empty-disks":
                     await self._two_empty_disks(site, other)
                 case "resume":
@@ -103,18 +121,37 @@ class Faults:
     async def _fault(self, *words: str) -> None:
         await self._cluster.halyard("fault", *words)
 
-    async def _cut(self, *words: str) -> None:
+    async def _cut(self, *words: str, longer_s: float = 0) -> None:
         await self._fault(*words)
-        await asyncio.sleep(self._chance.uniform(2.5, 4))
+        await asyncio.sleep(self._chance.uniform(2.5, 4) + longer_s)
         await self._fault("heal")
 
     async def _restart(self, subject: str, engine_site: str, lose_disk: bool = False) -> None:
         await self._fault("kill", subject)
+        await self._start_again(subject, engine_site, lose_disk)
+
+    async def _start_again(self, subject: str, engine_site: str, lose_disk: bool = False) -> None:
         with self._span("down", engine_site):
             await asyncio.gather(asyncio.sleep(2.5), self._cluster.require_running(subject))
             if lose_disk:
                 await self._lose_disk(engine_site)
         await self._cluster.halyard("up")
+
+    async def _restart_without(self, site: str, away: str, lose_disk: bool) -> None:
+        """The shards may wait only until the engine has caught up, and must then trade without the site that's away."""
+        cluster, loss = self._cluster, self._chance.choice(("kill", "isolate"))
+        await self._fault(loss, away)
+        await cluster.await_replicas("pledge", lambda replica: replica["pledged_to"], away)
+        with self._span("outage", ""):
+            await self._fault("kill", f"{site}-engine")
+            with self._span("down", site):
+                if lose_disk:
+                    await self._lose_disk(site)
+            await cluster.halyard("up", f"--without={away}")
+            await cluster.await_replicas("catch up", _has_caught_up, away)
+        await asyncio.sleep(3)  # longer than a shard may go without an ack
+        await self._fault("heal")
+        await cluster.halyard("up")
 
     async def _hand_round(self, site: str, other: str) -> None:
         """Every site leads every shard, and then they go home."""

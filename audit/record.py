@@ -5,9 +5,11 @@ import time
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .wire import MESSAGES, Key
+from .wire import MESSAGES, Key, Rows
 
 CANCEL_REJECT, NO_ORDER = "cancel reject", "NONE"
+LEVELS, LATEST_TRADES = 5, 30  # that the audit asks for
+ORDERS_READER, FILLS_READER = "order-history", "fill-pages"
 
 
 class Scope(NamedTuple):
@@ -83,6 +85,67 @@ class FixReport(NamedTuple):
     copy_of: int  # the session, in a drop copy
 
 
+class PastEvent(NamedTuple):
+    """An order event of the firm's history as its ack, or one side of a trade as its fill. Neither has a number."""
+
+    shard: int
+    session: int
+    report: tuple[Any, ...]
+
+
+class PastEnd(NamedTuple):
+    """The history now claims to have covered all that was acked before this connection's request."""
+
+
+class PastCut(NamedTuple):
+    """The history's reader must forget what it was told of later positions."""
+
+    shard: int
+    position: int
+
+
+class FreshStart(NamedTuple):
+    """The first action that a stream from now showed of a shard, and when the stream was asked for and granted."""
+
+    stream: str
+    session: int  # whose actions it shows, or 0 for all
+    shard: int
+    position: int
+    asked: float
+    granted: float
+
+
+class Depth(NamedTuple):
+    """A level is a price, a quantity and a number of orders."""
+
+    instrument: int
+    sequence: int
+    position: int  # 0 in a stream
+    bids: Rows
+    asks: Rows
+
+
+class Trades(NamedTuple):
+    """Oldest first. A trade is a sequence number, an index, a time, a price, a quantity and the taker's side."""
+
+    instrument: int
+    after: int
+    through: int
+    in_stream: bool  # The bounds are then sequence numbers, and otherwise positions.
+    trades: Rows
+
+
+class Candles(NamedTuple):
+    """A candle is its start, open, high, low, close, volume and number of trades. A ticker is the last day's."""
+
+    instrument: int
+    sequence: int
+    since_micros: int
+    minutes: int
+    is_whole: bool  # Otherwise it has only the latest, or those that changed.
+    candles: Rows
+
+
 class Span(NamedTuple):
     """A stretch of time that ends with this entry.
 
@@ -145,7 +208,10 @@ class Entry(NamedTuple):
         return f"{self.message}, of {self.client} on connection {self.connection} at {self.time:.3f} s"
 
 
-_OWN = (Scope, Connected, Disconnected, LoggedOn, Logout, FixReport, Span, Trouble, Flood, Trial, Contest)
+_OWN = (
+    Scope, Connected, Disconnected, LoggedOn, Logout, FixReport, PastEvent, PastEnd, PastCut, FreshStart, Depth, Trades,
+    Candles, Span, Trouble, Flood, Trial, Contest,
+)
 _TYPES = {kind.__name__: kind for kind in (*MESSAGES, *_OWN)}
 
 

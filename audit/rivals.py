@@ -2,12 +2,11 @@
 
 import asyncio
 import contextlib
-import dataclasses
 
 from . import wire
 from .clients import Trader, Venue
 from .dialect import Dialect, Holding
-from .record import Contest, Record
+from .record import Contest
 from .websocket import WebSocket
 from .wire import Kind, Side, Submit, Tif, key_of
 
@@ -49,7 +48,7 @@ class _Program(Trader):
 class RivalTrials:
     def __init__(self, venue: Venue) -> None:
         self._record = venue.record
-        self._venue = dataclasses.replace(venue, record=Record(), latest={}, executed={})
+        self._venue = venue.off_the_record()
 
     async def run(self) -> None:
         await asyncio.gather(

@@ -3,11 +3,11 @@
 from collections import Counter
 
 from . import (
-    check_controls, check_fix, check_history, check_holders, check_leavers, check_matching, check_order, check_service,
-    check_status, check_streams,
+    check_controls, check_fix, check_history, check_holders, check_leavers, check_market, check_matching, check_order,
+    check_past, check_service, check_starts, check_status, check_streams,
 )
 from .evidence import Evidence, Promise
-from .record import Contest, Entry, Logout, Trial
+from .record import Candles, Contest, Depth, Entry, FreshStart, Logout, PastEnd, PastEvent, Trades, Trial
 from .wire import (
     Ack, BarrierPassed, CancelCause, Cause, FeedState, FeedUpdate, Fill, Invalid, Kind, MassCancelled, Outcome, Reject,
     Unknown,
@@ -16,7 +16,7 @@ from .wire import (
 Findings = dict[Promise, list[str]]
 _MODULES = (
     check_history, check_order, check_matching, check_streams, check_controls, check_status, check_leavers, check_fix,
-    check_holders, check_service,
+    check_holders, check_past, check_market, check_starts, check_service,
 )
 
 
@@ -55,6 +55,9 @@ def print_verdict(evidence: Evidence, findings: Findings) -> bool:
         f"http:     {_answers_over(evidence, 'http')}\n"
         f"sockets:  {_answers_over(evidence, 'websocket')}\n"
         f"fix:      {_answers_over(evidence, 'fix')}; {kinds[Logout]:,} logouts\n"
+        f"history:  {kinds[PastEvent]:,} events, {kinds[PastEnd]:,} claims to be complete\n"
+        f"market:   {kinds[Depth]:,} depths, {kinds[Trades]:,} lists of trades, {kinds[Candles]:,} of candles\n"
+        f"from now: {_tally(Counter(start.stream for _, start in evidence.each(FreshStart)))}\n"
         f"leavers:  lost {causes[CancelCause.DISCONNECT]:,} orders; "
         f"{len(list(check_leavers.absences(evidence))):,} deadlines were judged\n"
         f"controls: {kinds[MassCancelled]:,} answers to mass cancels, which took "

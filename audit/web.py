@@ -1,19 +1,17 @@
-"""A trader whose actions go over HTTP. Its requests and answers are recorded as the binary messages that they mean."""
+"""A trader whose requests go over HTTP. They and their answers are recorded as the binary messages that they mean."""
 
-import asyncio
-import json
 from collections.abc import Iterator
 from typing import Any
+from urllib.parse import urlencode
 
 from . import wire
 from .clients import Spawn, Trader, Venue
 from .decimals import instrument_of, lots_in, price_text, quantity_text, symbol_of, ticks_in
-from .dialect import Dialect, Gateway, Holding
+from .dialect import Dialect, Holding
+from .fetch import Exchange, converse
 from .naming import Naming
-from .record import Connected, Disconnected, Trouble
 from .wire import SITES, Ack, CancelCause, Cause, Fill, Kind, Outcome, Side, Submit, Tif
 
-_PATIENCE_S = 4
 _STATUSES = {"ack": (200,), "invalid": (400,), "reject": (429, 503), "unknown": (504,)}
 
 
@@ -36,6 +34,41 @@ def request_for(action: Submit, session: int, naming: Naming) -> tuple[str, dict
     """The path and the body."""
     path = "/v1/orders" if action.kind == Kind.NEW else f"/v1/orders/{Kind(action.kind).name.lower()}"
     return path, fields_of(action, naming) | {"session": session}
+
+
+def query_of(request: wire.StatusRequest | wire.OpenOrdersRequest) -> dict[str, object]:
+    fields: dict[str, object] = {"instrument": symbol_of(request.instrument)}
+    fields |= {"account": request.account} if request.account else {}
+    return fields | ({"client_id": request.client_id} if isinstance(request, wire.StatusRequest) else {})
+
+
+def side_in(told: Any) -> int:
+    return Side[(told["side"] or "buy").upper()]
+
+
+def fill_in(told: Any) -> wire.Fill:
+    return wire.Fill(
+        int(told["position"]), int(told["report_number"]), int(told["sequence"]), int(told["time_micros"]),
+        int(told["order_id"]), ticks_in(told["price"]), lots_in(told["quantity"]), lots_in(told["open_quantity"]),
+        told["epoch"], told["account"], instrument_of(told["instrument"]), told["fill_index"], side_in(told),
+        told["maker"], told["repeat"], told["client_id"],
+    )
+
+
+def status_in(told: Any) -> wire.StatusReply:
+    return wire.StatusReply(
+        int(told["request"]), int(told["position"]), int(told["order_id"]), ticks_in(told["price"]),
+        lots_in(told["open_quantity"]), lots_in(told["filled_quantity"]), side_in(told),
+        wire.Status[told["status"].upper()],
+    )
+
+
+def open_orders_in(told: Any) -> wire.OpenOrders:
+    return wire.OpenOrders(int(told["request"]), int(told["position"]), told["shard"], told["last"], tuple(
+        (int(o["order_id"]), ticks_in(o["price"]), lots_in(o["open_quantity"]), lots_in(o["filled_quantity"]),
+         o["account"], instrument_of(o["instrument"]), o["session"], side_in(o), o["client_id"])
+        for o in told["orders"]
+    ))
 
 
 def refusal_in(told: Any, request: int) -> object:
@@ -85,51 +118,29 @@ class WebTrader(Trader):
         self._spawn, self._naming = spawn, Naming()
 
     def send(self, request: wire.Request) -> int:
-        if not isinstance(request, Submit):
-            return super().send(request)
         request = request._replace(request=next(self.venue.numbers))
-        self._spawn(self._post(self.gateway, request))
+        self._spawn(self._send_over_http(request))
         return request.request
 
-    async def _post(self, gateway: Gateway, action: Submit) -> None:
-        try:
-            async with asyncio.timeout(1):
-                reader, writer = await asyncio.open_connection(gateway.host, gateway.http_port)
-        except OSError:
-            return self.on_message(wire.Unknown(action.request))
-        name, connection, why = f"{self.name}-http", next(self.venue.numbers), "closed"
-        connected = Connected(gateway.name, gateway.site, "http", is_sharer=True)
-        for message in (connected, wire.Logon(self.session, ()), action):
-            self.venue.record.add(message, name, connection)
-        try:
-            async with asyncio.timeout(_PATIENCE_S):
-                status, body = await self._exchange(gateway, action, reader, writer)
-            for answer in self._read_answers(status, body, action):
-                self.venue.record.add(answer, name, connection)
+    async def _send_over_http(self, request: wire.Request) -> None:
+        async def talk(exchange: Exchange) -> None:
+            exchange.note(wire.Logon(self.session, ()))
+            exchange.note(request)
+            for answer in await self._answers(exchange, request):
+                exchange.note(answer)
                 self.on_message(answer)
-        except (OSError, asyncio.IncompleteReadError) as error:
-            why = type(error).__name__
-            self.on_message(wire.Unknown(action.request))
-        finally:
-            writer.transport.abort()
-            self.venue.record.add(Disconnected(why), name, connection)
 
-    async def _exchange(
-        self, gateway: Gateway, action: Submit, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> tuple[int, bytes]:
-        path, fields = request_for(action, self.session, self._naming)
-        body = json.dumps(fields)
-        writer.write(
-            f"POST {path} HTTP/1.1\r\nHost: {gateway.host}:{gateway.http_port}\r\nContent-Type: application/json\r\n"
-            f"Authorization: Bearer {self.venue.key}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
-        )
-        first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
-        headers = dict(line.split(":", 1) for line in lines)
-        return int(first.split()[1]), await reader.readexactly(int(headers.get("content-length", 0)))
+        if not await converse(self.venue, f"{self.name}-http", self.gateway, talk):
+            self.on_message(wire.Unknown(request.request))
 
-    @staticmethod
-    def _read_answers(status: int, body: bytes, action: Submit) -> list[object]:
-        try:
-            return list(answers_in(status, json.loads(body), action.request))
-        except (ValueError, KeyError, TypeError) as error:
-            return [Trouble(f"{action} got the malformed answer {status} {body!r}: {error!r}")]
+    async def _answers(self, exchange: Exchange, request: wire.Request) -> list[object]:
+        if isinstance(request, Submit):
+            status, told = await exchange.ask(*request_for(request, self.session, self._naming))
+            return list(answers_in(status, told, request.request))
+        assert isinstance(request, (wire.StatusRequest, wire.OpenOrdersRequest))
+        query, number = urlencode(query_of(request)), {"request": request.request}
+        if isinstance(request, wire.StatusRequest):
+            return [status_in(await exchange.get(f"/v1/orders/status?{query}") | number)]
+        told = await exchange.get(f"/v1/orders?{query}")
+        (shard,) = told["positions"]
+        return [open_orders_in(told | shard | number | {"last": True})]

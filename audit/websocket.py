@@ -13,8 +13,8 @@ from . import wire
 from .decimals import instrument_of, lots_in, symbol_of, ticks_in
 from .dialect import Dialect, Gateway, Holding
 from .naming import Naming
-from .web import ack_in, fields_of, refusal_in
-from .wire import Change, Kind, Rows, Side
+from .web import ack_in, fields_of, fill_in, open_orders_in, query_of, refusal_in, side_in, status_in
+from .wire import Change, Kind, Rows
 
 _TEXT, _CLOSE, _PING, _PONG = 1, 8, 9, 10
 _FINAL = _MASKED = 0x80
@@ -45,29 +45,12 @@ def json_for(request: wire.Request, naming: Naming) -> dict[str, object]:
     if isinstance(request, wire.Barrier):
         return body | {"type": "barrier", "shard": request.shard}
     assert not isinstance(request, wire.MassCancel)
-    body["instrument"] = symbol_of(request.instrument)
-    if request.account:
-        body["account"] = request.account
-    if isinstance(request, wire.StatusRequest):
-        return body | {"type": "order_status", "client_id": request.client_id}
-    return body | {"type": "open_orders"}
-
-
-def _side(told: Any) -> int:
-    return Side[(told["side"] or "buy").upper()]
+    kind = "order_status" if isinstance(request, wire.StatusRequest) else "open_orders"
+    return body | query_of(request) | {"type": kind}
 
 
 def _sequences(told: Any) -> Rows:
     return tuple((instrument_of(row["instrument"]), int(row["sequence"])) for row in told["sequences"])
-
-
-def _fill(told: Any) -> wire.Fill:
-    return wire.Fill(
-        int(told["position"]), int(told["report_number"]), int(told["sequence"]), int(told["time_micros"]),
-        int(told["order_id"]), ticks_in(told["price"]), lots_in(told["quantity"]), lots_in(told["open_quantity"]),
-        told["epoch"], told["account"], instrument_of(told["instrument"]), told["fill_index"], _side(told),
-        told["maker"], told["repeat"], told["client_id"],
-    )
 
 
 def _heartbeat(told: Any) -> wire.Heartbeat:
@@ -78,26 +61,10 @@ def _heartbeat(told: Any) -> wire.Heartbeat:
     ))
 
 
-def _status(told: Any) -> wire.StatusReply:
-    return wire.StatusReply(
-        int(told["request"]), int(told["position"]), int(told["order_id"]), ticks_in(told["price"]),
-        lots_in(told["open_quantity"]), lots_in(told["filled_quantity"]), _side(told),
-        wire.Status[told["status"].upper()],
-    )
-
-
-def _open_orders(told: Any) -> wire.OpenOrders:
-    return wire.OpenOrders(int(told["request"]), int(told["position"]), told["shard"], told["last"], tuple(
-        (int(o["order_id"]), ticks_in(o["price"]), lots_in(o["open_quantity"]), lots_in(o["filled_quantity"]),
-         o["account"], instrument_of(o["instrument"]), o["session"], _side(o), o["client_id"])
-        for o in told["orders"]
-    ))
-
-
 def _snapshot(told: Any) -> wire.SnapshotPart:
     orders = tuple(
         (int(o["order_id"]), int(o["priority"]), ticks_in(o["price"]), lots_in(o["quantity"]),
-         instrument_of(o["instrument"]), _side(o))
+         instrument_of(o["instrument"]), side_in(o))
         for o in told["orders"]
     )
     return wire.SnapshotPart(
@@ -107,7 +74,8 @@ def _snapshot(told: Any) -> wire.SnapshotPart:
 
 def _update(told: Any) -> wire.FeedUpdate:
     events = tuple(
-        (int(e["order_id"]), ticks_in(e.get("price")), lots_in(e.get("quantity")), Change[e["kind"].upper()], _side(e))
+        (int(e["order_id"]), ticks_in(e.get("price")), lots_in(e.get("quantity")), Change[e["kind"].upper()],
+         side_in(e))
         for e in told["events"]
     )
     return wire.FeedUpdate(
@@ -118,8 +86,9 @@ def _update(told: Any) -> wire.FeedUpdate:
 
 _READERS: dict[str, Any] = {
     "ack": lambda told: ack_in(told)._replace(report_number=int(told["report_number"]), repeat=told["repeat"]),
-    "fill": _fill, "heartbeat": _heartbeat, "order_status": _status, "open_orders_part": _open_orders,
+    "fill": fill_in, "heartbeat": _heartbeat, "order_status": status_in, "open_orders_part": open_orders_in,
     "snapshot": _snapshot, "update": _update,
+    "subscribed": lambda told: wire.Subscribed(int(told["request"])),
     "feed_heartbeat": lambda told: wire.FeedHeartbeat(_sequences(told)),
     "logon_accepted": lambda told: wire.LogonAccepted(
         int(told["venue_id"]), 0, 0, told["shard_count"], wire.SITES.index(told["site"])

@@ -224,6 +224,10 @@ class OpenOrders(NamedTuple):
     orders: Rows
 
 
+class Subscribed(NamedTuple):
+    request: int
+
+
 class SnapshotPart(NamedTuple):
     position: int
     shard: int
@@ -290,6 +294,7 @@ _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
     Unknown: (28, "q", ()),
     StatusReply: (29, "qqqqqqBB", ()),
     OpenOrders: (30, "qqH?", ("qqqqiiHB+id",)),
+    Subscribed: (31, "q", ()),
     SnapshotPart: (32, "qH??H", ("iq", "qqqqiB")),
     FeedUpdate: (33, "qqqii?", ("qqqBB",)),
     FeedHeartbeat: (34, "", ("iq",)),

@@ -1,6 +1,7 @@
 """What the audit's clients do: ordinary trading in tight books, and all that a nervous client might add."""
 
 import asyncio
+import functools
 import uuid
 from collections import Counter
 from collections.abc import Callable
@@ -11,7 +12,10 @@ from .dialect import Dialect, Holding
 from .fix import DropCopy, Fix, FixTrader
 from .leavers import Leaver
 from .naming import LATE_PREFIX
-from .record import Span, Trouble
+from .newcomers import come_one_by_one
+from .onlookers import ask_around, watch_streams
+from .past import FillPager, OrderReader
+from .record import Candles, Depth, FreshStart, Span, Trades, Trouble
 from .web import WebTrader
 from .websocket import WebSocket
 from .wire import (
@@ -48,6 +52,7 @@ class Workload:
         ]
         self._readers.append(Subscriber(venue, "roaming-feed", "north", True, True))
         self._binary_feeds = tuple(self._readers)
+        self._readers.append(Subscriber(venue, "node-feed", "south", True, True).at_feed_nodes_too())
         self._movers = [[*self._traders, *self._readers], self._add_text_clients()]
         self._leavers = [
             Leaver(Trader(venue, "leaver", 13, "north", True), self._far_order),
@@ -56,9 +61,13 @@ class Workload:
         ]
         self._senders = [*self._traders, *(leaver.trader for leaver in self._leavers)]
         self._readers += [sender.twin for sender in self._senders if isinstance(sender, FixTrader)]
-        self._canceller = Canceller(venue, [trader.session for trader in self._traders])
+        sessions = [trader.session for trader in self._traders]
+        self._canceller = Canceller(venue, sessions)
         self._tasks = [spawn(client.run()) for client in (*self._senders, *self._readers, self._canceller)]
-        self._tasks.append(spawn(self._tick()))
+        self._past_readers = (OrderReader(venue), FillPager(venue))
+        self._tasks += [spawn(reader.run()) for reader in self._past_readers]
+        chores = ask_around(venue, spawn), watch_streams(venue), come_one_by_one(venue, sessions, spawn), self._tick()
+        self._tasks += map(spawn, chores)
         self._leaving = [spawn(leaver.come_and_go(lambda: self._trading)) for leaver in self._leavers]
         self._start = venue.record.now()
 
@@ -71,7 +80,7 @@ class Workload:
             FixTrader(venue, "fix-roamer", 12, "south", True, Fix(keeps_numbers=True)),
         ]
         readers = [
-            Subscriber(venue, "socket-feed", "south", True, True, WebSocket()),
+            Subscriber(venue, "socket-feed", "south", True, True, WebSocket()).at_feed_nodes_too(),
             DropCopy(venue, "drop-copy", 16, "west"),
         ]
         self._traders += traders
@@ -108,7 +117,11 @@ class Workload:
         self._read(Trader(self._venue, "socket-report-replay", 9, "west", False, WebSocket(Holding.SHARES)))
         for client in (*self._readers, *self._senders, *self._readers):  # Twins first, and again after any late news.
             await self._wait(f"positions have not reached {client.name}", client.behind)
+        for reader in self._past_readers:
+            await self._wait(f"positions have not reached {reader.name}", functools.partial(reader.behind, start))
         await self._replay_over_fix()
+        for kind in {Candles, Depth, FreshStart, Trades} - {type(entry.message) for entry in record.entries}:
+            record.add(Trouble(f"no client ever got a {kind.__name__}, so its checks prove nothing"))
         record.add(Span("ending", "", start))
 
     async def _replay_over_fix(self) -> None:
@@ -171,7 +184,7 @@ class Workload:
     async def _glance(self, site: str) -> None:
         """A subscriber that takes a snapshot in mid-flow and soon leaves."""
         name = f"{site}-glance-{next(self._venue.numbers)}"
-        task = self._spawn(Subscriber(self._venue, name, site, False, True).run())
+        task = self._spawn(Subscriber(self._venue, name, site, False, True).at_feed_nodes_too().run())
         await asyncio.sleep(2)
         task.cancel()
 

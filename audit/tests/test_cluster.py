@@ -25,8 +25,8 @@ class SlowCluster(Cluster):
         self._asked += 1
         self.answered = self._asked >= 5
         return json.dumps({
-            "nodes": [{"name": "north-engine", "site": "north", "pid": self._pid}],
-            "shards": [{"replicas": [{"phase": "recovering" if self.answered else "unreachable"}]}],
+            "nodes": [{"name": "north-engine", "site": "north", "pid": self._pid}], "feeds": [],
+            "shards": [{"replicas": [{"site": "north", "phase": "recovering" if self.answered else "unreachable"}]}],
         })
 
 
@@ -52,7 +52,7 @@ class OnceRefusingCluster(Cluster):
         if command == "handover" and not self._refused:
             self._refused = True
             raise ClusterError("south is down, recovering or behind")
-        return json.dumps({"nodes": [], "shards": []})
+        return json.dumps({"nodes": [], "feeds": [], "shards": []})
 
 
 class HandoverTest(unittest.TestCase):
