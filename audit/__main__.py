@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     option("--background", type=int, default=0, metavar="RATE", help="actions a second from 'halyard load'")
     option("--only", default=",".join(faults.KINDS), metavar="KIND,...", help="of: " + ", ".join(kinds))
     option("--pipeline", action="store_true", help="five sessions also send an order every few milliseconds")
+    option("--no-trials", action="store_true", help="end without the trials of rivals, order types and cursors")
     option("--shards", type=int, default=4)
     option("--base-port", type=int, default=27000)
     option("--keep", action="store_true", help="keep the record and the logs of a run that passes")
@@ -89,6 +90,12 @@ async def exercise(arguments: argparse.Namespace, cluster: Cluster, log: Record)
         print(f"{log.now():6.1f} s  resubmitting every ID and replaying the streams", flush=True)
         await workload.finish()
         workload.stop()
+    if not arguments.no_trials:
+        await run_trials(venue, cluster)
+
+
+async def run_trials(venue: Venue, cluster: Cluster) -> None:
+    log = venue.record
     try:
         await RivalTrials(venue).run()
         heard = await MarketTrial(venue, cluster).run()
