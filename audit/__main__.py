@@ -128,18 +128,19 @@ def main() -> int:
     (ROOT / "run").mkdir(exist_ok=True)
     folder, log = Path(tempfile.mkdtemp(prefix="audit-", dir=ROOT / "run")), Record()
     print(f"Seed {arguments.seed}. Starting a cluster in {folder}", flush=True)
-    passed = False
+    ended = False
     try:
         asyncio.run(audit(arguments, folder, log))
-        passed = print_verdict(*judge(log.entries))
+        ended = True
     except (ClusterError, asyncio.CancelledError) as error:
         print(f"audit: {str(error) or 'interrupted'}", file=sys.stderr)
     finally:
-        if passed and not arguments.keep:
-            shutil.rmtree(folder)
-        else:
-            record.save(log.entries, folder / "record.jsonl")
-            print(f"The record and the logs are in {folder}")
+        record.save(log.entries, folder / "record.jsonl")  # first, so that it outlives a check that is interrupted
+        print(f"The record and the logs are in {folder}", flush=True)
+    passed = ended and print_verdict(*judge(log.entries))
+    if passed and not arguments.keep:
+        shutil.rmtree(folder)
+        print("They have been deleted, since the run passed.")
     return 0 if passed else 1
 
 
