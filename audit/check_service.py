@@ -12,6 +12,7 @@ from .wire import (
 
 LIMIT_S = 2.0
 _LIFE_S = 1.0  # of an action without a deadline
+_ONE_READ_S = 0.02
 EVERY_INTERFACE = ("binary", "http", "websocket", "fix")
 # Shares are judged apart, so that those of one group can't hide another's.
 _GROUPS = (("binary", "http"), ("websocket",), ("fix",))
@@ -110,13 +111,24 @@ def _is_answered_by_its_lookup(evidence: Evidence, bad: Attempt) -> bool:
     return isinstance(answer.message, Reject) and _is_in_trouble(evidence, bad.sent.time, answer.time)
 
 
+def _was_shed_unread(evidence: Evidence, bad: Attempt) -> bool:
+    """A socket that is behind has all its new orders shed, so the good one next to it must have been shed with it."""
+    sent = (a for a in evidence.every_attempt() if a.sent.connection == bad.sent.connection)
+    orders = [a for a in sent if a is bad or (a.action.kind == Kind.NEW and evidence.is_valid(a.action))]
+    at = orders.index(bad)
+    return _was_shed(bad) and any(
+        good.answer and bad.answer and _was_shed(good) and abs(good.answer.time - bad.answer.time) < _ONE_READ_S
+        for good in orders[max(0, at - 1):at + 2] if good is not bad
+    )
+
+
 def refuses_rightly(evidence: Evidence) -> Violations:
     acked_at = {(entry.connection, key_of(ack)): entry.time for entry, ack in reversed(list(evidence.each(Ack)))}
     acked_at |= {(e.connection, told.execution.key): e.time for e, told in reversed(list(evidence.each(FixReport)))}
     for attempt in evidence.every_attempt():
         answer = attempt.answer.message if attempt.answer else None
         misjudged = answer and isinstance(answer, Invalid) == evidence.is_valid(attempt.action)
-        if misjudged and not _is_answered_by_its_lookup(evidence, attempt):
+        if misjudged and not _is_answered_by_its_lookup(evidence, attempt) and not _was_shed_unread(evidence, attempt):
             yield Promise.REFUSED, f"{attempt.sent} got {answer}"
         known = acked_at.get((attempt.sent.connection, key_of(attempt.action)), attempt.sent.time) < attempt.sent.time
         if known and attempt.action.resubmission and isinstance(answer, Reject) and answer.cause == Cause.OVERLOAD:

@@ -112,6 +112,18 @@ class CheckTest(StoryTest):
         self.change("bad buy", quantity=4)
         self.assertEqual(self.broken(), {Promise.REFUSED})
 
+    def test_bad_order_is_shed_only_together_with_its_good_neighbour(self) -> None:
+        shed = Reject(4, 10, Cause.OVERLOAD, 3)
+        self.story["invalid"] = self.story["invalid"]._replace(message=shed, time=self.story["reject"].time - 0.001)
+        self.assertEqual(self.broken(), {Promise.REFUSED})
+        self.change("reject", cause=Cause.OVERLOAD)
+        self.assertEqual(self.broken(), set())
+        self.change("invalid", cause=Cause.NO_PRIMARY)
+        self.assertEqual(self.broken(), {Promise.REFUSED})
+        self.change("invalid", cause=Cause.OVERLOAD)
+        self.delay_from("reject", 0.1)
+        self.assertEqual(self.broken(), {Promise.REFUSED})
+
     def test_wrong_outcome_told_consistently(self) -> None:
         self.change(*_BOUGHT, outcome=Outcome.CANCELLED_UNFILLED)
         self.assertEqual(self.broken(), {Promise.MATCHED})
