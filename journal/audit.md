@@ -1,4 +1,63 @@
-# The audit's text interfaces, and reading the libraries' docs
+# The audit: what is promised, what checks it, and what it found
+
+## The evidence
+
+This list was made from the brief and the manual of 0.5.0 by a model that had written neither the product nor the audit, and only then compared with the checks.
+It has what clients are promised when nodes are killed, paused, cut off or restarted. A check is a function in `audit/check_*.py`, and a star marks what the comparison added.
+
+| page | promise | check |
+| --- | --- | --- |
+| promises | An acked action and its fills survive the loss of a site. | `every_site_remembers`, `reports_count_up`, `feeds_count_up`: at the end, each site repeats every ack and replays the whole feed. |
+| promises | An instrument has one sequence with no gap, across takeovers. | `one_sequence`, `sequenced_from_live_attempts_in_order` |
+| promises | A resent ID gets its first outcome and fills, at any gateway and on any interface. | `one_outcome_for_each_id`, `fills_follow_their_ack`, `refuses_rightly` |
+| promises | Nothing from a fenced epoch is reported. | `nothing_else_is_reported`, `one_sequence` |
+| promises | With one site lost, a shard waits 2 s at most. | `keeps_trading` |
+| promises | Cancels go first, and under overload the quiet trade on. | `cancels_come_first`, `overload_spares_the_quiet` |
+| promises | No answer is wrong. | `follows_the_rules`: every ack, fill, update, snapshot and query equals the audit's own books at its position. |
+| promises | A node with an old or empty disk catches up before it votes or answers. | `answers_from_no_old_disk`, `waits_while_it_cannot_know` |
+| sessions | An attempt or a mass cancel is answered within 2 s, and no order enters later. | `answers_in_time`, `enters_in_time` |
+| sessions | A rejected or invalid attempt is never sequenced. | `sequenced_from_live_attempts_in_order`, `refuses_rightly` |
+| sessions | Reports resume from cursors at any gateway, each once. | `reports_count_up`, `follows_the_rules` |
+| sessions | A session's actions keep their order through reconnects and takeovers. | `sessions_keep_their_order` |
+| sessions | A query reflects all that was acked anywhere before it. | `queries_are_fresh`, over HTTP too\*; `market_queries_are_fresh`\* for depth and trades |
+| sessions | Just the cursors that saw lost history are refused. | `judges_cursors`, after an acked order is lost on purpose |
+| protocol | The later program holds a session, and an ack says whose attempt it was. | `only_a_later_program_displaces`, `acks_name_their_attempt` |
+| protocol | A barrier ends doubt, and is answered within 2 s. | `barriers_end_doubt`, `answers_in_time`\* |
+| protocol | A snapshot holds all that was acked before its `Subscribe`. | `queries_are_fresh`\* |
+| protocol, firm-history | Reports, a feed or a history from now start between the request and its answer. | `now_is_between_request_and_answer`\* |
+| controls | A mass cancel takes just its orders, once, and a new primary finishes it. | `mass_cancels_take_what_they_cover`, `mass_cancels_repeat` |
+| controls | Cancel-on-disconnect takes the orders of just those who left, in time. | `clears_those_who_leave`, `spares_those_who_stay`, `heartbeats_show_the_guard` |
+| controls | A halt holds through faults, and the feed tells it in its place. | `halts_hold`, `statuses_explain_outcomes`, `changes_have_one_place` |
+| fix | A session or a drop copy gets every report in order across logons, the same everywhere, and a second time only with PossResend. | `tells_the_same_history`, `reports_come_in_order` |
+| http | Pages of fills give each fill once at any gateway, and all that was acked once `more` is false. | `histories_are_whole`\* |
+| clearing, firm-history | The stream of orders resumes with no gap and nothing twice, with the same `more`, trade IDs and cuts. | `histories_are_whole`\*, on the firm's stream |
+| market-data | The feed resumes at any gateway or feed node with no gap. | `feeds_count_up`, at feed nodes too\* |
+| market-data | Depth, trades, candles and tickers show only what is final, and lack nothing after `since_micros`. | `market_data_is_true`\*, for answers and streams |
+| operations | While a site is away, another engine can restart on any disk. Acks resume within 2 s of its catching up. | `keeps_trading` and all the above, in the three faults `*-without-site`\* |
+| operations | An engine that is stopped hands over first. | the same, in `stop-engine`\* |
+| architecture | A gateway that is back from a long cut skips ahead, and its sessions lose nothing. | the same, in `long-cut`\* |
+| operations | A shard that can't prove that it is whole acks nothing, and `resume` on two intact disks loses nothing. | `waits_while_it_cannot_know`, in `old-disk-alone`, `two-empty-disks` and `resume` |
+| operations | Every node comes back, and none exits by itself. | `runs_soundly`, for feed nodes too\* |
+
+### What stays unchecked
+
+| promise | why, and what else tests it |
+| --- | --- |
+| The clearing streams of all firms | Python can't read a spike's events. A firm's stream is the same one, filtered. |
+| A start at a time of day; a gap in a stream of trades; how fresh a ticker or a candle is | Not built. The manual allows such a gap for reasons that a client can't see. |
+| The libraries' order of calls through resends | The audit uses no library. The simulator does, and the background load is only read for its totals. |
+| FIX queries, News after a cut, and the replay of a report that the client rejected | Not built. |
+| Blocks, rate limits, listings, keys and the end of a day, through faults | Not built. Only halts and one risk limit are tried. |
+| A real reboot, torn writes, damaged files and full or slow disks | SIGKILL loses no write. `halyard chaos` damages files, and the simulator does the rest. |
+| A site lost just as another returns, a replaced site, and `recover` | `halyard chaos` draws the first two, and `halyard scenario two-sites-lost` plays the last. |
+| A cut between a client and its gateway, and wrong clocks | A local cluster has neither. |
+
+### Wrong guesses in the new checks
+
+The check of pages first wanted the taker's fill before the maker's, as in a session's reports. Pages don't keep that order, and the manual promises none for the two sides of a trade.
+Either may now come first, and any other change of order still fails.
+
+The audit used to stop and start its new cluster to add its firm. It now only applies the venue file, which the manual says is enough. On a busy machine, the time to the first fault fell from 95 s to 43.
 
 ## FIX has no acks
 
@@ -48,21 +107,6 @@ One run each, on commit ede8363 and a shared 32-vCPU machine. Every check passed
 | `--background 400000 --pipeline`: kill-site, kill-in-backfill, isolate, handover | 17361 | 144,480 | 1.83 s | 0.24 s |
 
 Just after North died, West's four replicas still lacked 91 to 441 MB each. No handover was refused. The background load gave up 6,079 of its 48.7 million rows after rejects.
-
-## The evidence
-
-| about | evidence |
-| --- | --- |
-| survival | At the end, each site repeats every ack and replays the whole feed. |
-| order | Sequence and report numbers have no gap, across moves and resumes. Epochs never fall. An action sent after an ack comes after it, and none but a cancel changes places with another of its session. |
-| IDs | All acks of an ID are equal, with the same fills. A rejected or invalid attempt is never sequenced. Just the bad attempts are called invalid. FIX looks their IDs up, so there they may get a good one's reports, or a retryable reject while the venue is in trouble. |
-| time | Each attempt and mass cancel is answered within 2 s of its submission, unless its gateway is frozen. No order enters later. With one site lost, no shard goes 2 s without an ack. |
-| overload | Cancels are shed less than new orders, and never as OVERLOAD. A reduce gets that only a second after its gateway may last have found the socket empty: since the oldest attempt that waited on its connection, or a pause of the gateway. The quiet are shed less than the flood. |
-| right answers | Every ack, fill, feed event, snapshot and query equals the audit's own books at its position, on every interface. A query covers every earlier ack. |
-| FIX | Each session and drop copy gets exactly the reports that are due, in order, across logons. The fills of another session's replace are due to both sessions, and to a drop copy once, under the order's. |
-| controls | Mass cancels and cancel-on-disconnect take just their orders, once and in time. A halt holds through faults, and each feed tells it between the right actions. |
-| recovery | A restarted site answers from no old position, and a halted shard acks nothing. No node exits by itself. |
-| cursors | After an acked order is lost on purpose, just the lost and future cursors are refused. |
 
 ## A primary that opened before its index
 
