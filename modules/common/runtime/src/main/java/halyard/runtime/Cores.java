@@ -13,9 +13,6 @@ public final class Cores {
     /** With fewer, the core is worth more than the trouble that it gives. */
     private static final int MIN_CORES = 12;
 
-    /** With fewer, a third is too few for the work that goes there. */
-    private static final int MIN_CORES_TO_SET_ASIDE = 24;
-
     public static final int THIS_THREAD = 0;
     private static final String DISK_CORE = "halyard.diskCore";
     private static final String ALLOWED = "Cpus_allowed_list:";
@@ -24,6 +21,7 @@ public final class Cores {
     private static final int AT_START = Runtime.getRuntime().availableProcessors();
 
     private static volatile int diskCore = Integer.getInteger(DISK_CORE, -1);
+    private static volatile int ownThird;
     private static @Nullable BitSet aside;
 
     /** Null unless the process shares its machine with the rest of the venue and the clients. */
@@ -80,79 +78,40 @@ public final class Cores {
         Scheduler.confine(THIS_THREAD, aside());
     }
 
-    /** The same for every thread, present and future. */
-    public static void putProcessAside() {
+    /**
+     * Says that the rest of the venue runs on this machine too, and keeps every thread off the other sites' cores.
+     *
+     * @param third this process's site's, from 0 to {@link Zone#LAST}
+     */
+    public static void shareMachine(int third) {
         try {
-            confineTo(aside());
+            BitSet cores = allowed(Files.readAllLines(Path.of("/proc/self/status")));
+            ownThird = third;
+            sharedMachine = cores;
+            aside(); // While the process can still see all the cores.
+            confineTo(Zone.OWN_AND_LAST_THIRDS.among(cores, third));
         } catch (IOException notLinux) {
             // The tail of the latency is then merely longer.
-        }
-    }
-
-    /** Says that the rest of the venue, and its clients, run on this machine too. */
-    public static void shareMachine() {
-        try {
-            sharedMachine = allowed(Files.readAllLines(Path.of("/proc/self/status")));
-        } catch (IOException notLinux) {
-            // The tail of the latency is then merely longer.
-        }
-    }
-
-    /** Moves the calling thread, but only on a {@linkplain #shareMachine shared machine}. */
-    static void moveTo(LoopPlace.Zone zone) {
-        BitSet cores = sharedMachine;
-        if (cores != null && !CorePlan.isInForce()) {
-            Scheduler.confine(
-                    THIS_THREAD,
-                    switch (zone) {
-                        case ANYWHERE -> cores;
-                        case FIRST_TWO_THIRDS -> firstTwoThirdsOf(cores);
-                        case LAST_THIRD -> lastThirdOf(cores);
-                    });
         }
     }
 
     /**
-     * On a {@linkplain #shareMachine shared machine}, keeps a thread, and those that it starts, to one third of the cores.
+     * On a {@linkplain #shareMachine shared machine}, moves a thread, and those that it starts.
      *
      * @param thread Linux's ID of it, or {@link #THIS_THREAD}
-     * @param third from 0, and 2 is the one that is {@linkplain #stepAside set aside}
      */
-    public static void keepToThird(int thread, int third) {
+    public static void move(int thread, Zone zone) {
         BitSet cores = sharedMachine;
-        if (cores != null && !CorePlan.isInForce() && cores.cardinality() >= MIN_CORES_TO_SET_ASIDE) {
-            BitSet chosen = withoutFirst(cores, third, 3);
-            chosen.andNot(withoutFirst(cores, third + 1, 3));
-            Scheduler.confine(thread, chosen);
+        if (cores != null && !CorePlan.isInForce()) {
+            Scheduler.confine(thread, zone.among(cores, ownThird));
         }
-    }
-
-    static BitSet firstTwoThirdsOf(BitSet cores) {
-        var first = (BitSet) cores.clone();
-        if (cores.cardinality() >= MIN_CORES_TO_SET_ASIDE) {
-            first.andNot(lastThirdOf(cores));
-        }
-        return first;
-    }
-
-    static BitSet lastThirdOf(BitSet cores) {
-        return withoutFirst(cores, 2, 3);
-    }
-
-    private static BitSet withoutFirst(BitSet cores, int parts, int ofParts) {
-        int count = cores.cardinality();
-        var last = new BitSet();
-        cores.stream()
-                .skip(count < MIN_CORES_TO_SET_ASIDE ? 0 : count * parts / ofParts)
-                .forEach(last::set);
-        return last;
     }
 
     /** Empty where it can't be known, which Linux refuses. */
     private static synchronized BitSet aside() {
         if (aside == null) {
             try {
-                aside = lastThirdOf(allowed(Files.readAllLines(Path.of("/proc/self/status"))));
+                aside = Zone.LAST_THIRD.among(allowed(Files.readAllLines(Path.of("/proc/self/status"))), Zone.LAST);
             } catch (IOException notLinux) {
                 aside = new BitSet();
             }

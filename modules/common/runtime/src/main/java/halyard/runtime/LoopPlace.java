@@ -8,20 +8,13 @@ import java.util.function.LongSupplier;
  * sequencer while other cores idle, and the venue's sixty idle loops wake together. See journal/idle-loops.md.
  */
 final class LoopPlace {
-    enum Zone {
-        ANYWHERE,
-        /** When a crowd returns, the last third is full of its replays and of compilers. See journal/crowd-tail.md. */
-        FIRST_TWO_THIRDS,
-        LAST_THIRD
-    }
-
     private static final long REVIEW_NS = 50_000_000;
     private static final long IDLE_FOR_NS = 1_000_000_000;
     private static final int BUSY_PERCENT = 25;
 
     private final LongSupplier threadCpuNs;
     private final Consumer<Zone> moveTo;
-    private Zone zone = Zone.ANYWHERE;
+    private Zone zone = Zone.OWN_AND_LAST_THIRDS;
     private boolean servesCrowd;
     private boolean mayStepAside;
     private long reviewedNs;
@@ -57,8 +50,10 @@ final class LoopPlace {
             reviewedNs = nowNs;
             cpuAtReviewNs = cpuNs;
         }
-        Zone wanted =
-                nowNs - busyAtNs > IDLE_FOR_NS ? Zone.LAST_THIRD : servesCrowd ? Zone.FIRST_TWO_THIRDS : Zone.ANYWHERE;
+        // When a crowd returns, the last third is full of its replays and of compilers. See journal/crowd-tail.md.
+        Zone wanted = nowNs - busyAtNs > IDLE_FOR_NS
+                ? Zone.LAST_THIRD
+                : servesCrowd ? Zone.OWN_THIRD : Zone.OWN_AND_LAST_THIRDS;
         if (wanted != zone) {
             zone = wanted;
             moveTo.accept(wanted);

@@ -46,7 +46,8 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private final Sockets sockets;
     private final LoopMeter meter;
     private final Links links = new Links(this);
-    private final LoopPlace place = new LoopPlace(ThreadCpu::ofThisThreadNs, Cores::moveTo);
+    private final LoopPlace place =
+            new LoopPlace(ThreadCpu::ofThisThreadNs, zone -> Cores.move(Cores.THIS_THREAD, zone));
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     /** Those that aren't loose. */
     private final List<ThreadWorker> ownWorkers = new CopyOnWriteArrayList<>();

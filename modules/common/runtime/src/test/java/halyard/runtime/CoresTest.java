@@ -2,6 +2,7 @@ package halyard.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,20 +15,28 @@ class CoresTest {
     }
 
     @Test
-    void setsAThirdAsideOnlyOnALargeMachine() {
-        assertThat(Cores.lastThirdOf(Cores.allowed(List.of("Cpus_allowed_list:\t0-27,29-31"))).stream())
-                .containsExactly(20, 21, 22, 23, 24, 25, 26, 27, 29, 30, 31);
-        assertThat(Cores.lastThirdOf(Cores.allowed(List.of("Cpus_allowed_list:\t4-19")))
-                        .cardinality())
-                .isEqualTo(16);
+    void givesEachSiteAThirdOfALargeMachine() {
+        var cores = listed("0-2,4-31");
+
+        assertThat(Zone.OWN_THIRD.among(cores, 0)).isEqualTo(listed("0-2,4-10"));
+        assertThat(Zone.OWN_THIRD.among(cores, 1)).isEqualTo(listed("11-20"));
+        assertThat(Zone.LAST_THIRD.among(cores, 0)).isEqualTo(listed("21-31"));
     }
 
     @Test
-    void keepsACrowdOffTheLastThirdOnlyOnALargeMachine() {
-        assertThat(Cores.firstTwoThirdsOf(Cores.allowed(List.of("Cpus_allowed_list:\t0-2,4-31"))))
-                .isEqualTo(Cores.allowed(List.of("Cpus_allowed_list:\t0-2,4-20")));
-        var small = Cores.allowed(List.of("Cpus_allowed_list:\t0-15"));
-        assertThat(Cores.firstTwoThirdsOf(small)).isEqualTo(small);
+    void keepsANearSiteOffTheOthersThirdAndWestOffBoth() {
+        var cores = listed("0-30");
+
+        assertThat(Zone.OWN_AND_LAST_THIRDS.among(cores, 0)).isEqualTo(listed("0-9,20-30"));
+        assertThat(Zone.OWN_AND_LAST_THIRDS.among(cores, 1)).isEqualTo(listed("10-30"));
+        assertThat(Zone.OWN_AND_LAST_THIRDS.among(cores, Zone.LAST)).isEqualTo(listed("20-30"));
+    }
+
+    @Test
+    void leavesASmallMachineWhole() {
+        for (Zone zone : Zone.values()) {
+            assertThat(zone.among(listed("4-19"), 1)).isEqualTo(listed("4-19"));
+        }
     }
 
     @Test
@@ -37,5 +46,9 @@ class CoresTest {
         assertThat(Cores.takingDiskInterrupts(List.of("   BLOCK:   300   250   400")))
                 .isEqualTo(-1);
         assertThat(Cores.takingDiskInterrupts(List.of("   BLOCK:   0   0"))).isEqualTo(-1);
+    }
+
+    private static BitSet listed(String ranges) {
+        return Cores.allowed(List.of("Cpus_allowed_list:\t" + ranges));
     }
 }

@@ -1,8 +1,8 @@
 package halyard.runtime;
 
-import static halyard.runtime.LoopPlace.Zone.ANYWHERE;
-import static halyard.runtime.LoopPlace.Zone.FIRST_TWO_THIRDS;
-import static halyard.runtime.LoopPlace.Zone.LAST_THIRD;
+import static halyard.runtime.Zone.LAST_THIRD;
+import static halyard.runtime.Zone.OWN_AND_LAST_THIRDS;
+import static halyard.runtime.Zone.OWN_THIRD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class LoopPlaceTest {
     private static final long MS = 1_000_000;
 
-    private final List<LoopPlace.Zone> moves = new ArrayList<>();
+    private final List<Zone> moves = new ArrayList<>();
     private long nowNs = 5000 * MS;
     private long cpuNs;
     private final LoopPlace place = new LoopPlace(() -> cpuNs, moves::add);
@@ -27,7 +27,7 @@ class LoopPlaceTest {
         assertThat(moves).containsExactly(LAST_THIRD);
 
         run(100, 60);
-        assertThat(moves).containsExactly(LAST_THIRD, ANYWHERE);
+        assertThat(moves).containsExactly(LAST_THIRD, OWN_AND_LAST_THIRDS);
     }
 
     @Test
@@ -44,7 +44,7 @@ class LoopPlaceTest {
         place.setMayStepAside(false);
         run(1, 1);
 
-        assertThat(moves).containsExactly(LAST_THIRD, ANYWHERE);
+        assertThat(moves).containsExactly(LAST_THIRD, OWN_AND_LAST_THIRDS);
     }
 
     @Test
@@ -54,7 +54,7 @@ class LoopPlaceTest {
         place.setServesCrowd(false);
         run(10, 90);
 
-        assertThat(moves).containsExactly(FIRST_TWO_THIRDS, ANYWHERE);
+        assertThat(moves).containsExactly(OWN_THIRD, OWN_AND_LAST_THIRDS);
     }
 
     private void run(int ms, int busyPercent) {

@@ -11,9 +11,8 @@ import halyard.testbed.SiteLink;
 import halyard.venue.Venue;
 import halyard.venue.VenueWatch;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,28 +28,25 @@ public final class LocalNodeCommand extends NodeCommand {
     protected Map<String, Runner> runnersByName(Path venueFile, VenueWatch watch) {
         Map<String, Runner> runners = super.runnersByName(venueFile, watch);
         Venue venue = watch.current();
-        Set<String> western = new HashSet<>();
+        Map<String, Site> sites = new HashMap<>();
         for (SiteLink link : ClusterPaths.beside(venueFile).readLinks()) {
             runners.put(link.name(), new Runner(NodeKind.LINK, () -> RelayProcess.run(venue, link.relaySettings())));
             if (link.first() == Site.WEST || link.second() == Site.WEST) {
-                western.add(link.name());
+                sites.put(link.name(), Site.WEST);
             }
         }
-        if (!western.isEmpty()) {
-            venue.engines().stream().filter(node -> node.site() == Site.WEST).forEach(node -> western.add(node.name()));
-            venue.clientNodes().stream()
-                    .filter(node -> node.site() == Site.WEST)
-                    .forEach(node -> western.add(node.name()));
-            // Where relays stand in for the distance, all share the machine, and no ack waits for West.
-            runners.replaceAll((name, runner) ->
-                    after(western.contains(name) ? Cores::putProcessAside : Cores::shareMachine, runner));
+        // Where relays stand in for the distance, all share the machine.
+        if (!sites.isEmpty()) {
+            venue.engines().forEach(node -> sites.put(node.name(), node.site()));
+            venue.clientNodes().forEach(node -> sites.put(node.name(), node.site()));
+            sites.forEach((name, site) -> runners.computeIfPresent(name, (same, runner) -> onCoresOf(site, runner)));
         }
         return runners;
     }
 
-    private static Runner after(Runnable choiceOfCores, Runner runner) {
+    private static Runner onCoresOf(Site site, Runner runner) {
         return new Runner(runner.kind(), () -> {
-            choiceOfCores.run();
+            Cores.shareMachine(site.ordinal());
             runner.process().run();
         });
     }

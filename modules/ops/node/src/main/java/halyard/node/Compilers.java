@@ -1,6 +1,7 @@
 package halyard.node;
 
 import halyard.runtime.Cores;
+import halyard.runtime.Zone;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
@@ -39,9 +40,9 @@ final class Compilers {
         }
     }
 
-    void keepToThirdOfCores(int third) {
-        threads.forEach(thread ->
-                Cores.keepToThird(Integer.parseInt(thread.getFileName().toString()), third));
+    void moveTo(Zone zone) {
+        threads.forEach(
+                thread -> Cores.move(Integer.parseInt(thread.getFileName().toString()), zone));
     }
 
     /** Their CPU time so far, which a busy machine doesn't stretch. */

@@ -2,11 +2,11 @@ package halyard.node;
 
 import halyard.client.AttemptObserver;
 import halyard.orders.Action;
-import halyard.orders.Site;
 import halyard.runtime.Cores;
 import halyard.runtime.Failures;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
+import halyard.runtime.Zone;
 import halyard.venue.Service;
 import halyard.venue.Venue;
 import java.io.IOException;
@@ -39,23 +39,20 @@ public final class WarmUp {
     /** Of the compilers' work for one round. What they have left by then is rare code. */
     private static final long QUIET_MS = 500;
 
-    private static final int THIRD_SET_ASIDE = 2;
     private static final long MAX_LOADING_NS = TimeUnit.SECONDS.toNanos(10);
 
     private WarmUp() {}
 
     /** A warm-up that fails costs only speed, so it never stops the node. */
-    static CompletableFuture<Void> start(
-            Venue venue, NodeKind kind, Site site, Security security, Set<Service> services) {
-        return CompletableFuture.runAsync(
-                () -> run(venue.tuning().warmUpSeconds(), kind, site, security, services), work -> {
-                    var thread = new Thread(work, "warm-up");
-                    thread.setDaemon(true);
-                    thread.start();
-                });
+    static CompletableFuture<Void> start(Venue venue, NodeKind kind, Security security, Set<Service> services) {
+        return CompletableFuture.runAsync(() -> run(venue.tuning().warmUpSeconds(), kind, security, services), work -> {
+            var thread = new Thread(work, "warm-up");
+            thread.setDaemon(true);
+            thread.start();
+        });
     }
 
-    private static void run(int seconds, NodeKind kind, Site site, Security security, Set<Service> services) {
+    private static void run(int seconds, NodeKind kind, Security security, Set<Service> services) {
         if (seconds == 0) {
             if (kind == NodeKind.GATEWAY && !services.isEmpty()) {
                 loadClasses(services);
@@ -64,10 +61,10 @@ public final class WarmUp {
         }
         long startNs = System.nanoTime();
         // On one machine, a site that comes back leaves the other cores to the sites that serve.
-        Cores.keepToThird(Cores.THIS_THREAD, site.ordinal());
+        Cores.move(Cores.THIS_THREAD, Zone.OWN_THIRD);
         String outcome;
         try (var scratch = ScratchVenue.start(security.forRehearsal(), services)) {
-            boolean isQuiet = playUntilQuiet(scratch, kind, site, startNs + TimeUnit.SECONDS.toNanos(seconds));
+            boolean isQuiet = playUntilQuiet(scratch, kind, startNs + TimeUnit.SECONDS.toNanos(seconds));
             outcome = WARMED_UP + " in " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) + " ms"
                     + (isQuiet ? "" : ", which is all that warm_up_seconds allows");
         } catch (IOException | JMException | RuntimeException e) {
@@ -90,13 +87,13 @@ public final class WarmUp {
     }
 
     /** The compilers finish what each round gave them before the next is played. Returns false if the time ran out. */
-    private static boolean playUntilQuiet(ScratchVenue scratch, NodeKind kind, Site site, long endNs)
+    private static boolean playUntilQuiet(ScratchVenue scratch, NodeKind kind, long endNs)
             throws IOException, JMException {
         Compilers.spare(stageOf(kind), scratch.folder());
         var compilers = new Compilers();
         var flow = new WarmUpFlow();
         Runnable round = () -> WarmUpRound.play(scratch, flow, AttemptObserver.NONE, endNs - System.nanoTime());
-        compilers.keepToThirdOfCores(site.ordinal());
+        compilers.moveTo(Zone.OWN_THIRD);
         try {
             for (int played = 1; System.nanoTime() < endNs; played++) {
                 long workedMs = compilers.workedMs();
@@ -123,7 +120,7 @@ public final class WarmUp {
                 throw e;
             }
         } finally {
-            compilers.keepToThirdOfCores(THIRD_SET_ASIDE);
+            compilers.moveTo(Zone.LAST_THIRD);
         }
         return false;
     }
