@@ -1,8 +1,6 @@
 package halyard.runtime;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,7 @@ public final class CorePlan {
     /** Call it before the loops start. Throws {@link IllegalArgumentException} if it doesn't fit this machine. */
     public static void impose(Map<String, Integer> coresByLoop) {
         try {
-            var plan = new CorePlan(coresByLoop, Cores.allowed(Files.readAllLines(Path.of("/proc/self/status"))));
+            var plan = new CorePlan(coresByLoop, Cores.ofProcess());
             Cores.confineTo(plan.shared);
             inForce = plan;
         } catch (IOException e) {

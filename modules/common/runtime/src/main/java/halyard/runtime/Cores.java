@@ -5,7 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Says which cores threads may use. It pins none, so processes that know nothing of each other can share a machine. */
@@ -15,17 +18,17 @@ public final class Cores {
 
     public static final int THIS_THREAD = 0;
     private static final String DISK_CORE = "halyard.diskCore";
-    private static final String ALLOWED = "Cpus_allowed_list:";
     private static final String DISK_WORK = "BLOCK:";
 
     private static final int AT_START = Runtime.getRuntime().availableProcessors();
 
     private static volatile int diskCore = Integer.getInteger(DISK_CORE, -1);
-    private static volatile int ownThird;
+    private static int ownThird;
+    private static boolean isApart;
     private static @Nullable BitSet aside;
 
     /** Null unless the process shares its machine with the rest of the venue and the clients. */
-    private static volatile @Nullable BitSet sharedMachine;
+    private static @Nullable BitSet sharedMachine;
 
     private Cores() {}
 
@@ -40,7 +43,7 @@ public final class Cores {
      */
     public static void avoidDiskInterrupts() {
         try {
-            BitSet cores = allowed(Files.readAllLines(Path.of("/proc/self/status")));
+            BitSet cores = ofProcess();
             int busy = takingDiskInterrupts(Files.readAllLines(Path.of("/proc/softirqs")));
             if (busy >= 0 && cores.get(busy) && cores.cardinality() >= MIN_CORES) {
                 cores.clear(busy);
@@ -74,25 +77,27 @@ public final class Cores {
      * Keeps the calling thread, for which no ack waits, to the last third of the cores. On a busy machine Linux gives up
      * looking for an idle core, and wakes an ack's thread behind another. Gathered, such work leaves more cores idle.
      */
-    public static void stepAside() {
-        Scheduler.confine(THIS_THREAD, aside());
+    public static synchronized void stepAside() {
+        Scheduler.confine(THIS_THREAD, sharedMachine == null ? aside() : coresOf(Zone.LAST_THIRD));
     }
 
-    /**
-     * Says that the rest of the venue runs on this machine too, and keeps every thread off the other sites' cores.
-     *
-     * @param third this process's site's, from 0 to {@link Zone#LAST}
-     */
-    public static void shareMachine(int third) {
+    /** The same for every thread, present and future. */
+    public static void putProcessAside() {
         try {
-            BitSet cores = allowed(Files.readAllLines(Path.of("/proc/self/status")));
-            ownThird = third;
-            sharedMachine = cores;
-            aside(); // While the process can still see all the cores.
-            confineTo(Zone.OWN_AND_LAST_THIRDS.among(cores, third));
+            confineTo(aside());
         } catch (IOException notLinux) {
             // The tail of the latency is then merely longer.
         }
+    }
+
+    /**
+     * Says that the rest of the venue, and its clients, run on this machine too.
+     *
+     * @param third that of this process's site, from 0
+     */
+    public static synchronized void shareMachine(int third) {
+        sharedMachine = CorePlan.isInForce() ? null : ofProcess();
+        ownThird = third;
     }
 
     /**
@@ -100,32 +105,49 @@ public final class Cores {
      *
      * @param thread Linux's ID of it, or {@link #THIS_THREAD}
      */
-    public static void move(int thread, Zone zone) {
-        BitSet cores = sharedMachine;
-        if (cores != null && !CorePlan.isInForce()) {
-            Scheduler.confine(thread, zone.among(cores, ownThird));
+    public static synchronized void move(int thread, Zone zone) {
+        if (sharedMachine != null) {
+            Scheduler.confine(thread, coresOf(zone));
         }
     }
 
-    /** Empty where it can't be known, which Linux refuses. */
+    /** On a {@linkplain #shareMachine shared machine}, keeps every thread to its site's third, or lets it out again. */
+    public static synchronized void keepApart(boolean apart) {
+        if (sharedMachine == null || apart == isApart) {
+            return;
+        }
+        // A thread's cores tell its zone, whether it chose or inherited them. One on the disk's core is in none.
+        Map<BitSet, Zone> zones = new HashMap<>();
+        for (Zone zone : Zone.values()) {
+            zones.putIfAbsent(coresOf(zone), zone);
+        }
+        isApart = apart;
+        try {
+            for (int thread : threads()) {
+                Zone zone = zones.get(Scheduler.coresOf(thread));
+                if (zone != null) {
+                    move(thread, zone);
+                }
+            }
+        } catch (IOException notLinux) {
+            // The tail of the latency is then merely longer.
+        }
+    }
+
+    private static BitSet coresOf(Zone zone) {
+        return zone.among(Objects.requireNonNull(sharedMachine), ownThird, isApart);
+    }
+
     private static synchronized BitSet aside() {
         if (aside == null) {
-            try {
-                aside = Zone.LAST_THIRD.among(allowed(Files.readAllLines(Path.of("/proc/self/status"))), Zone.LAST);
-            } catch (IOException notLinux) {
-                aside = new BitSet();
-            }
+            aside = Zone.LAST_THIRD.among(ofProcess(), 0, false);
         }
         return aside;
     }
 
-    static BitSet allowed(List<String> status) {
-        var cores = new BitSet();
-        for (String range : valuesOf(ALLOWED, status)) {
-            String[] ends = range.split("-", -1);
-            cores.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1);
-        }
-        return cores;
+    /** Empty where it can't be known, which Linux refuses. */
+    static BitSet ofProcess() {
+        return Scheduler.coresOf((int) ProcessHandle.current().pid());
     }
 
     /** The core that has done most of the disk's completions since the machine started, or -1. */
@@ -152,9 +174,13 @@ public final class Cores {
     }
 
     static void confineTo(BitSet cores) throws IOException {
+        threads().forEach(thread -> Scheduler.confine(thread, cores));
+    }
+
+    private static List<Integer> threads() throws IOException {
         try (var threads = Files.list(Path.of("/proc/self/task"))) {
-            threads.forEach(thread ->
-                    Scheduler.confine(Integer.parseInt(thread.getFileName().toString()), cores));
+            return threads.map(thread -> Integer.valueOf(thread.getFileName().toString()))
+                    .toList();
         }
     }
 }

@@ -14,7 +14,7 @@ final class LoopPlace {
 
     private final LongSupplier threadCpuNs;
     private final Consumer<Zone> moveTo;
-    private Zone zone = Zone.OWN_AND_LAST_THIRDS;
+    private Zone zone = Zone.ANYWHERE;
     private boolean servesCrowd;
     private boolean mayStepAside;
     private long reviewedNs;
@@ -50,10 +50,8 @@ final class LoopPlace {
             reviewedNs = nowNs;
             cpuAtReviewNs = cpuNs;
         }
-        // When a crowd returns, the last third is full of its replays and of compilers. See journal/crowd-tail.md.
-        Zone wanted = nowNs - busyAtNs > IDLE_FOR_NS
-                ? Zone.LAST_THIRD
-                : servesCrowd ? Zone.OWN_THIRD : Zone.OWN_AND_LAST_THIRDS;
+        Zone wanted =
+                nowNs - busyAtNs > IDLE_FOR_NS ? Zone.LAST_THIRD : servesCrowd ? Zone.FIRST_TWO_THIRDS : Zone.ANYWHERE;
         if (wanted != zone) {
             zone = wanted;
             moveTo.accept(wanted);

@@ -16,6 +16,7 @@ final class Scheduler {
     private static final long SHORTEST_SLICE_NS = 100_000;
     private static final long THIS_THREAD = 0;
     private static final int BY_THREAD = 0;
+    private static final int MAX_CORES = 8192;
     private static final int LEAST_NICE = -20;
 
     private Scheduler() {}
@@ -39,6 +40,13 @@ final class Scheduler {
     /** Has this thread go ahead of any ordinary one on its core, if the process may raise priorities. */
     static void outrankOthers() {
         call("setpriority", BY_THREAD, THIS_THREAD, LEAST_NICE);
+    }
+
+    /** Empty if the thread has ended. */
+    static BitSet coresOf(int thread) {
+        long[] mask = new long[MAX_CORES / Long.SIZE];
+        call("sched_getaffinity", thread, (long) mask.length * Long.BYTES, mask);
+        return BitSet.valueOf(mask);
     }
 
     static boolean confine(int thread, BitSet cores) {

@@ -3,11 +3,7 @@ package halyard.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -15,7 +11,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 class CorePlanTest {
-    private final BitSet allowed = Cores.allowed(List.of("Cpus_allowed_list:\t2-4"));
+    private final BitSet allowed = BitSet.valueOf(new long[] {0b11100});
 
     @Test
     void otherThreadsGetWhatThePinnedLeave() {
@@ -48,7 +44,7 @@ class CorePlanTest {
         assertThat(moves.get().stream()).containsExactly(first);
     }
 
-    private static BitSet ofThisThread() throws IOException {
-        return Cores.allowed(Files.readAllLines(Path.of("/proc/thread-self/status")));
+    private static BitSet ofThisThread() {
+        return Scheduler.coresOf(Cores.THIS_THREAD);
     }
 }

@@ -8,34 +8,30 @@ import org.junit.jupiter.api.Test;
 
 class CoresTest {
     @Test
-    void readsRangesAndSingleCores() {
-        var status = List.of("Cpus_allowed:\t0f3", "Cpus_allowed_list:\t0-1,4,6-7");
+    void dividesALargeMachineIntoThirds() {
+        var cores = range(0, 32);
+        cores.clear(3);
 
-        assertThat(Cores.allowed(status).stream()).containsExactly(0, 1, 4, 6, 7);
+        assertThat(Zone.ANYWHERE.among(cores, 1, false)).isEqualTo(cores);
+        assertThat(Zone.FIRST_TWO_THIRDS.among(cores, 1, false)).isEqualTo(cores.get(0, 21));
+        assertThat(Zone.LAST_THIRD.among(cores, 1, false)).isEqualTo(range(21, 32));
+        assertThat(Zone.OWN_THIRD.among(cores, 1, false)).isEqualTo(range(11, 21));
     }
 
     @Test
-    void givesEachSiteAThirdOfALargeMachine() {
-        var cores = listed("0-2,4-31");
+    void aSiteThatKeepsApartDividesItsOwnThird() {
+        var cores = range(0, 31);
 
-        assertThat(Zone.OWN_THIRD.among(cores, 0)).isEqualTo(listed("0-2,4-10"));
-        assertThat(Zone.OWN_THIRD.among(cores, 1)).isEqualTo(listed("11-20"));
-        assertThat(Zone.LAST_THIRD.among(cores, 0)).isEqualTo(listed("21-31"));
-    }
-
-    @Test
-    void keepsANearSiteOffTheOthersThirdAndWestOffBoth() {
-        var cores = listed("0-30");
-
-        assertThat(Zone.OWN_AND_LAST_THIRDS.among(cores, 0)).isEqualTo(listed("0-9,20-30"));
-        assertThat(Zone.OWN_AND_LAST_THIRDS.among(cores, 1)).isEqualTo(listed("10-30"));
-        assertThat(Zone.OWN_AND_LAST_THIRDS.among(cores, Zone.LAST)).isEqualTo(listed("20-30"));
+        assertThat(Zone.ANYWHERE.among(cores, 1, true)).isEqualTo(range(10, 20));
+        assertThat(Zone.FIRST_TWO_THIRDS.among(cores, 1, true)).isEqualTo(range(10, 16));
+        assertThat(Zone.LAST_THIRD.among(cores, 1, true)).isEqualTo(range(16, 20));
+        assertThat(Zone.OWN_THIRD.among(cores, 1, true)).isEqualTo(range(10, 20));
     }
 
     @Test
     void leavesASmallMachineWhole() {
         for (Zone zone : Zone.values()) {
-            assertThat(zone.among(listed("4-19"), 1)).isEqualTo(listed("4-19"));
+            assertThat(zone.among(range(4, 20), 1, true)).isEqualTo(range(4, 20));
         }
     }
 
@@ -48,7 +44,9 @@ class CoresTest {
         assertThat(Cores.takingDiskInterrupts(List.of("   BLOCK:   0   0"))).isEqualTo(-1);
     }
 
-    private static BitSet listed(String ranges) {
-        return Cores.allowed(List.of("Cpus_allowed_list:\t" + ranges));
+    private static BitSet range(int from, int to) {
+        var cores = new BitSet();
+        cores.set(from, to);
+        return cores;
     }
 }

@@ -1,8 +1,8 @@
 package halyard.runtime;
 
+import static halyard.runtime.Zone.ANYWHERE;
+import static halyard.runtime.Zone.FIRST_TWO_THIRDS;
 import static halyard.runtime.Zone.LAST_THIRD;
-import static halyard.runtime.Zone.OWN_AND_LAST_THIRDS;
-import static halyard.runtime.Zone.OWN_THIRD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ class LoopPlaceTest {
         assertThat(moves).containsExactly(LAST_THIRD);
 
         run(100, 60);
-        assertThat(moves).containsExactly(LAST_THIRD, OWN_AND_LAST_THIRDS);
+        assertThat(moves).containsExactly(LAST_THIRD, ANYWHERE);
     }
 
     @Test
@@ -44,7 +44,7 @@ class LoopPlaceTest {
         place.setMayStepAside(false);
         run(1, 1);
 
-        assertThat(moves).containsExactly(LAST_THIRD, OWN_AND_LAST_THIRDS);
+        assertThat(moves).containsExactly(LAST_THIRD, ANYWHERE);
     }
 
     @Test
@@ -54,7 +54,7 @@ class LoopPlaceTest {
         place.setServesCrowd(false);
         run(10, 90);
 
-        assertThat(moves).containsExactly(OWN_THIRD, OWN_AND_LAST_THIRDS);
+        assertThat(moves).containsExactly(FIRST_TWO_THIRDS, ANYWHERE);
     }
 
     private void run(int ms, int busyPercent) {

@@ -7,6 +7,7 @@ import halyard.relay.RelayProcess;
 import halyard.runtime.Cores;
 import halyard.testbed.ClusterPaths;
 import halyard.testbed.OwnerWatch;
+import halyard.testbed.ReturnWatch;
 import halyard.testbed.SiteLink;
 import halyard.venue.Venue;
 import halyard.venue.VenueWatch;
@@ -29,7 +30,8 @@ public final class LocalNodeCommand extends NodeCommand {
         Map<String, Runner> runners = super.runnersByName(venueFile, watch);
         Venue venue = watch.current();
         Map<String, Site> sites = new HashMap<>();
-        for (SiteLink link : ClusterPaths.beside(venueFile).readLinks()) {
+        ClusterPaths paths = ClusterPaths.beside(venueFile);
+        for (SiteLink link : paths.readLinks()) {
             runners.put(link.name(), new Runner(NodeKind.LINK, () -> RelayProcess.run(venue, link.relaySettings())));
             if (link.first() == Site.WEST || link.second() == Site.WEST) {
                 sites.put(link.name(), Site.WEST);
@@ -39,14 +41,20 @@ public final class LocalNodeCommand extends NodeCommand {
         if (!sites.isEmpty()) {
             venue.engines().forEach(node -> sites.put(node.name(), node.site()));
             venue.clientNodes().forEach(node -> sites.put(node.name(), node.site()));
-            sites.forEach((name, site) -> runners.computeIfPresent(name, (same, runner) -> onCoresOf(site, runner)));
+            sites.forEach(
+                    (name, site) -> runners.computeIfPresent(name, (same, runner) -> onCoresOf(site, paths, runner)));
         }
         return runners;
     }
 
-    private static Runner onCoresOf(Site site, Runner runner) {
+    private static Runner onCoresOf(Site site, ClusterPaths paths, Runner runner) {
         return new Runner(runner.kind(), () -> {
-            Cores.shareMachine(site.ordinal());
+            if (site == Site.WEST) {
+                Cores.putProcessAside(); // No ack waits for West.
+            } else {
+                Cores.shareMachine(site.ordinal());
+                ReturnWatch.follow(paths);
+            }
             runner.process().run();
         });
     }

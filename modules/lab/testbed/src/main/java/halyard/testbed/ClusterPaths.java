@@ -56,6 +56,10 @@ public record ClusterPaths(Path root) {
         return root.resolve("faults.json");
     }
 
+    Path returnFile() {
+        return root.resolve("last-return");
+    }
+
     Path pids() {
         return root.resolve("pids");
     }

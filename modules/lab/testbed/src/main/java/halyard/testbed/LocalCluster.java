@@ -193,6 +193,10 @@ public final class LocalCluster {
             relays.forEach(this::start);
             new Readiness(this, processes, relays).awaitListening(patience);
             apply(faults().withPowerBack());
+            if (missing.size() - relays.size() > 1
+                    && nodes.stream().anyMatch(node -> node.kind() == NodeKind.ENGINE && isRunning(node))) {
+                ReturnWatch.announce(paths);
+            }
             missing.stream().filter(node -> node.kind() != NodeKind.LINK).forEach(this::start);
         });
         return missing;
