@@ -7,6 +7,11 @@ public final class Cut {
 
     public long quantity;
 
+    public void set(Cut other) {
+        order.set(other.order);
+        quantity = other.quantity;
+    }
+
     public void write(ByteWriter out) {
         order.write(out);
         out.writeVarLong(quantity);

@@ -42,6 +42,24 @@ public final class OpenOrder {
         return postOnly ? TimeInForce.POST : TimeInForce.GTC;
     }
 
+    /** Copies what {@link #write} would. */
+    void set(OpenOrder other) {
+        instrument = other.instrument;
+        account = other.account;
+        session = other.session;
+        clientId.set(other.clientId);
+        orderId = other.orderId;
+        priority = other.priority;
+        side = other.side;
+        postOnly = other.postOnly;
+        forTheDay = other.forTheDay;
+        price = other.price;
+        openQuantity = other.openQuantity;
+        filledQuantity = other.filledQuantity;
+        trail.set(other.trail);
+        details.set(other.details);
+    }
+
     public void write(ByteWriter out) {
         out.writeByte(side.ordinal()
                 | (postOnly ? 2 : 0)

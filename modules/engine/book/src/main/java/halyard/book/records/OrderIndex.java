@@ -71,7 +71,7 @@ public final class OrderIndex {
         return found;
     }
 
-    private int hashOfQuote(int account, int instrument, Side side) {
+    public int hashOfQuote(int account, int instrument, Side side) {
         return hash(account, instrument, QUOTE_KEYS[side.ordinal()]);
     }
 

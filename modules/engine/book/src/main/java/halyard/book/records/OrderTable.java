@@ -123,6 +123,11 @@ public final class OrderTable {
         return (long) account << (Integer.SIZE - FLAG_BITS) | instrument;
     }
 
+    /** The same for either side of a quote. */
+    public static long scopeOfQuote(int account, int instrument) {
+        return scope(account, instrument) | Order.QUOTE >>> FLAG_BITS;
+    }
+
     private long digestOfIdEnd(long at) {
         long third = Hashing.hash(Memory.get(at, ID + 2));
         return Hashing.hash(Hashing.hash(third ^ annexes.fourthIdWord(at)) ^ annexes.fifthIdWord(at));

@@ -1,5 +1,8 @@
 package halyard.book.records;
 
+import static halyard.book.memory.Slab.NONE;
+
+import halyard.book.memory.Memory;
 import halyard.book.memory.Pages;
 import halyard.book.memory.RowChains;
 import halyard.book.memory.Slab;
@@ -11,13 +14,17 @@ final class QuotedBooks {
     /** Where a ring starts and ends. No instrument has the ID 0. */
     private static final int HEAD = 0;
 
-    /** A row's key is an account and a place, and this word has the places before and after it. A head that is alone has no row. */
-    private static final int LINKS = 2;
+    /** A row's key is an account and a place. These have the rows before and after it. A head that is alone has no row. */
+    private static final int BEFORE_HALF = 4;
 
+    private static final int AFTER_HALF = 5;
     private static final int WORDS = 3;
 
     private final Slab rows;
     private final RowChains chains;
+
+    /** By side, the key of the quote that left last, or 0. Its row waits, since a new quote nearly always takes its place at once. */
+    private final long[] leaving = new long[2];
 
     QuotedBooks(long seed, Pages pages) {
         rows = new Slab(pages);
@@ -25,76 +32,87 @@ final class QuotedBooks {
     }
 
     void add(long quote) {
-        int account = Order.account(quote);
-        int place = placeOf(quote);
-        int first = after(account, HEAD);
-        link(account, place, HEAD, first);
-        join(account, HEAD, place);
-        join(account, place, first);
+        int side = Order.side(quote).ordinal();
+        long key = keyOf(quote);
+        if (leaving[side] == key) {
+            leaving[side] = 0;
+            return;
+        }
+        long headKey = pair(Order.account(quote), HEAD);
+        int found = find(headKey);
+        int head = found != NONE ? found : create(headKey);
+        int row = create(key);
+        join(row, after(head));
+        join(head, row);
     }
 
     void remove(long quote) {
-        int account = Order.account(quote);
-        int place = placeOf(quote);
-        join(account, before(account, place), after(account, place));
-        unlink(account, place);
-        if (after(account, HEAD) == HEAD) {
-            unlink(account, HEAD);
-        }
+        int side = Order.side(quote).ordinal();
+        dropLeaving(side);
+        leaving[side] = keyOf(quote);
     }
 
     /** Rising, and once for each side. */
     int[] instrumentsOf(int account) {
+        for (int side = 0; side < leaving.length; side++) {
+            dropLeaving(side);
+        }
         var found = new IntArrayList();
-        for (int place = after(account, HEAD); place != HEAD; place = after(account, place)) {
-            found.addInt(place / 2);
+        int head = find(pair(account, HEAD));
+        for (int row = after(head); row != head; row = after(row)) {
+            found.addInt((int) rows.get(row, RowChains.KEY) / 2);
         }
         int[] instruments = found.toIntArray();
         Arrays.sort(instruments);
         return instruments;
     }
 
-    private void join(int account, int earlier, int later) {
-        link(account, earlier, before(account, earlier), later);
-        link(account, later, earlier, after(account, later));
-    }
-
-    private void link(int account, int place, int before, int after) {
-        int row = find(account, place);
-        if (row == Slab.NONE) {
-            row = rows.allocate(WORDS);
-            rows.set(row, RowChains.KEY, pair(account, place));
-            chains.add(row);
+    private void dropLeaving(int side) {
+        if (leaving[side] == 0) {
+            return;
         }
-        rows.set(row, LINKS, pair(before, after));
+        int row = find(leaving[side]);
+        leaving[side] = 0;
+        int before = Memory.getHalf(rows.at(row), BEFORE_HALF);
+        join(before, after(row));
+        free(row);
+        if (after(before) == before) {
+            free(before);
+        }
     }
 
-    private void unlink(int account, int place) {
-        int row = find(account, place);
+    private int create(long key) {
+        int row = rows.allocate(WORDS);
+        rows.set(row, RowChains.KEY, key);
+        join(row, row);
+        chains.add(row);
+        return row;
+    }
+
+    private void free(int row) {
         chains.remove(row);
         rows.free(row, WORDS);
     }
 
-    /** {@link Slab#NONE} reads as a row that links to the head. */
-    private int find(int account, int place) {
-        long key = pair(account, place);
+    private void join(int earlier, int later) {
+        Memory.setHalf(rows.at(earlier), AFTER_HALF, later);
+        Memory.setHalf(rows.at(later), BEFORE_HALF, earlier);
+    }
+
+    private int find(long key) {
         int row = chains.first(key);
-        while (row != Slab.NONE && rows.get(row, RowChains.KEY) != key) {
+        while (row != NONE && rows.get(row, RowChains.KEY) != key) {
             row = chains.next(row);
         }
         return row;
     }
 
-    private int before(int account, int place) {
-        return (int) (rows.get(find(account, place), LINKS) >>> Integer.SIZE);
+    private int after(int row) {
+        return Memory.getHalf(rows.at(row), AFTER_HALF);
     }
 
-    private int after(int account, int place) {
-        return (int) rows.get(find(account, place), LINKS);
-    }
-
-    private static int placeOf(long quote) {
-        return 2 * Order.instrument(quote) + Order.side(quote).ordinal();
+    private static long keyOf(long quote) {
+        return pair(Order.account(quote), 2 * Order.instrument(quote) + Order.side(quote).ordinal());
     }
 
     private static long pair(int high, int low) {

@@ -12,6 +12,7 @@ import halyard.book.records.OrderIndex;
 import halyard.book.records.OrderTable;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.Side;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;
 
@@ -26,9 +27,8 @@ import org.agrona.BufferUtil;
 public final class Prefetcher {
     public static final int GROUP = 64;
 
-    // The words of a row. First come the rows of the actions that name an order, then those of new orders, and then a
-    // second one for each
-    // replace, whose order is placed again as a new one is.
+    // The words of a row. First come the rows of the orders that are named, of which a quote has two. Then come those
+    // of new orders, and then a second one for each named order that is placed again, as a new one is.
     private static final int ACTION = 0;
     /** In place of the action, once that is located. */
     private static final int SESSION = ACTION;
@@ -42,7 +42,7 @@ public final class Prefetcher {
     /** Of an action that names an order: all ones if it ends that order. */
     private static final int ENDS = LADDER;
 
-    /** Likewise: its price, or 0 unless it is a replace. */
+    /** Likewise: its price, or 0 unless it is a replace or a quote. */
     private static final int PRICE = RANK;
 
     /** In the first rows of new orders: a list of the rows that are searching for their level. */
@@ -56,8 +56,13 @@ public final class Prefetcher {
     private static final long ROW = 8 * Long.BYTES;
 
     private final RestingOrders resting;
-    private final ByteBuffer rows = PageReserve.take((int) (2 * GROUP * ROW));
-    private final long firstRow = BufferUtil.address(rows);
+    private final ByteBuffer rows = PageReserve.take((int) (4 * GROUP * ROW));
+
+    /** Where the rows of new orders begin. Those of named orders end there. */
+    private final long news = BufferUtil.address(rows) + 2 * GROUP * ROW;
+
+    private long firstNamed;
+    private long endOfNews;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
@@ -67,10 +72,11 @@ public final class Prefetcher {
     }
 
     public void prefetch(Action[] actions, int count) {
-        long first = firstRow;
-        long end = first + Math.min(count, GROUP) * ROW;
-        long news = sort(actions, first, end);
-        locate(actions, news, end);
+        sort(actions, Math.min(count, GROUP));
+        locate(actions);
+        boolean hasQuotes = endOfNews - firstNamed < Math.min(count, GROUP) * ROW;
+        long first = hasQuotes ? addQuotes(actions, Math.min(count, GROUP)) : firstNamed;
+        long end = endOfNews;
         long orders = resting.table().origins();
         long nodes = resting.ladders().origins();
         long sum = resting.weights().warm(actions, Math.min(count, GROUP))
@@ -84,24 +90,51 @@ public final class Prefetcher {
                 + loadMakers(news, listBestLevelsMet(news, last), orders, nodes);
     }
 
-    /** Returns where the new orders' rows begin. */
-    private static long sort(Action[] actions, long first, long end) {
-        long front = first;
-        long back = end;
-        for (int i = 0; front < back; i++) {
-            long isNew = same(actions[i].kind.ordinal(), ActionKind.NEW.ordinal());
-            back -= ROW & isNew;
-            Memory.set(pick(isNew, back, front), ACTION, i);
-            front += ROW & ~isNew;
+    /** Gives a row to each action but the quotes. */
+    private void sort(Action[] actions, int count) {
+        long front = news;
+        long back = news;
+        for (int i = 0; i < count; i++) {
+            if (!actions[i].isQuote()) {
+                long isNew = same(actions[i].kind.ordinal(), ActionKind.NEW.ordinal());
+                front -= ROW & ~isNew;
+                Memory.set(pick(isNew, back, front), ACTION, i);
+                back += ROW & isNew;
+            }
         }
-        return front;
+        firstNamed = front;
+        endOfNews = back;
     }
 
-    private void locate(Action[] actions, long news, long end) {
+    /** Each side names the account's standing one, which it ends and places again. Returns the first of all rows. */
+    private long addQuotes(Action[] actions, int count) {
+        long row = firstNamed;
+        for (int i = 0; i < count; i++) {
+            Action quote = actions[i];
+            if (quote.isQuote()) {
+                row -= 2 * ROW;
+                locateSide(row, quote, Side.BUY, quote.price);
+                locateSide(row + ROW, quote, Side.SELL, quote.terms().offerPrice);
+            }
+        }
+        return row;
+    }
+
+    private void locateSide(long row, Action quote, Side side, long price) {
+        OrderIndex index = resting.index();
+        Memory.set(row, SCOPE, OrderTable.scopeOfQuote(quote.account, quote.instrument));
+        Memory.set(row, BUCKET, index.bucketAt(index.hashOfQuote(quote.account, quote.instrument, side)));
+        Memory.set(row, BOOK, resting.existingBook(quote.instrument));
+        Memory.set(row, SESSION, resting.sessions().rows().existingOrdersAt(quote.session));
+        Memory.set(row, ENDS, -1);
+        Memory.set(row, PRICE, price);
+    }
+
+    private void locate(Action[] actions) {
         RestingOrders books = resting;
         OrderIndex index = books.index();
         SessionRows sessions = books.sessions().rows();
-        for (long row = firstRow; row < news; row += ROW) {
+        for (long row = firstNamed; row < news; row += ROW) {
             Action action = actions[(int) Memory.get(row, ACTION)];
             int kind = action.kind.ordinal();
             Memory.set(row, SCOPE, OrderTable.scope(action.account, action.instrument));
@@ -111,7 +144,7 @@ public final class Prefetcher {
             Memory.set(row, ENDS, same(kind, ActionKind.CANCEL.ordinal()));
             Memory.set(row, PRICE, action.price & same(kind, ActionKind.REPLACE.ordinal()));
         }
-        for (long row = news; row < end; row += ROW) {
+        for (long row = news; row < endOfNews; row += ROW) {
             Action action = actions[(int) Memory.get(row, ACTION)];
             long book = books.existingBook(action.instrument);
             long ladder = Book.ladder(book, action.side);

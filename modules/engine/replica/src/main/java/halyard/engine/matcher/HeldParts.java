@@ -13,11 +13,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A step's fills and cuts, until the step itself is known and has been written. The first few fills are kept as they are. A sweep's millions are
+ * A step's fills and cuts, until the step itself is known and has been written. The first few are kept as they are. A sweep's millions are
  * encoded, in pages that are never copied again. All that were added must be taken before any more are.
  */
 final class HeldParts {
-    private static final int KEPT_FILLS = 16;
+    private static final int KEPT = 16;
     private static final int PAGE_BYTES = 32 << 10;
     private static final int SLAB_BYTES = 1 << 20;
 
@@ -28,9 +28,11 @@ final class HeldParts {
     private static final int CUT = 1;
 
     /** What {@link #takeFill} last found in place of a fill. */
-    final Cut cut = new Cut();
+    Cut cut = new Cut();
 
-    private final Fill[] kept = new Fill[KEPT_FILLS];
+    private final Fill[] keptFills = new Fill[KEPT];
+    private final Cut[] keptCuts = new Cut[KEPT];
+    private final boolean[] isCut = new boolean[KEPT];
     private final BookMemory memory;
     private final ArrayDeque<UnsafeBuffer> fullPages = new ArrayDeque<>();
     private final ExpandableArrayBuffer lastPage = new ExpandableArrayBuffer();
@@ -44,7 +46,8 @@ final class HeldParts {
 
     HeldParts(BookMemory memory) {
         this.memory = memory;
-        Arrays.setAll(kept, unused -> new Fill());
+        Arrays.setAll(keptFills, unused -> new Fill());
+        Arrays.setAll(keptCuts, unused -> new Cut());
     }
 
     boolean isEmpty() {
@@ -52,8 +55,9 @@ final class HeldParts {
     }
 
     void add(Fill fill) {
-        if (count == keptCount && keptCount < KEPT_FILLS) {
-            kept[keptCount++].set(fill);
+        if (keptCount < KEPT) {
+            isCut[keptCount] = false;
+            keptFills[keptCount++].set(fill);
         } else {
             fill.write(begin(FILL));
         }
@@ -61,7 +65,12 @@ final class HeldParts {
     }
 
     void add(Cut made) {
-        made.write(begin(CUT));
+        if (keptCount < KEPT) {
+            isCut[keptCount] = true;
+            keptCuts[keptCount++].set(made);
+        } else {
+            made.write(begin(CUT));
+        }
         count++;
     }
 
@@ -72,8 +81,9 @@ final class HeldParts {
         if (keptCount == 0) {
             return decode();
         }
-        Fill fill = kept[keptTaken++];
-        if (keptTaken == keptCount) {
+        cut = keptCuts[keptTaken];
+        Fill fill = isCut[keptTaken] ? null : keptFills[keptTaken];
+        if (++keptTaken == keptCount) {
             keptTaken = 0;
             keptCount = 0;
         }
