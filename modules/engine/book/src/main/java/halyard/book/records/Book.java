@@ -67,6 +67,10 @@ public final class Book {
         Memory.set(book, ORDER_COUNT, Memory.get(book, ORDER_COUNT) + change);
     }
 
+    public static long pricesAt(long book) {
+        return book + LAST_PRICE * Long.BYTES;
+    }
+
     /** 0 if there is none. */
     public static long lastPrice(long book) {
         return Memory.get(book, LAST_PRICE);

@@ -80,14 +80,14 @@ public final class Ladder {
 
     /** A fork of this ladder whose children are levels, if any. It may be for other ranks that are a multiple of 256 away. */
     public static int shortcut(long ladder, long rank) {
-        return Memory.getHalf(Book.shortcuts(ladder), shortcutIndex(rank));
+        return Memory.getHalf(shortcutAt(ladder, rank), 0);
     }
 
     static void setShortcut(long ladder, long rank, int fork) {
-        Memory.setHalf(Book.shortcuts(ladder), shortcutIndex(rank), fork);
+        Memory.setHalf(shortcutAt(ladder, rank), 0, fork);
     }
 
-    private static int shortcutIndex(long rank) {
-        return (int) (rank >>> Node.DIGIT_BITS) & (SHORTCUTS - 1);
+    public static long shortcutAt(long ladder, long rank) {
+        return Book.shortcuts(ladder) + (rank >>> Node.DIGIT_BITS & (SHORTCUTS - 1)) * Integer.BYTES;
     }
 }

@@ -1,6 +1,7 @@
 package halyard.book.records;
 
 import halyard.book.memory.Memory;
+import halyard.orders.CacheLines;
 import halyard.orders.Side;
 
 /**
@@ -174,6 +175,11 @@ public final class Order {
 
     public static void markAsQuote(long at) {
         Memory.set(at, OWNER, Memory.get(at, OWNER) | QUOTE);
+    }
+
+    public static void listLines(long at, CacheLines lines) {
+        lines.add(at);
+        lines.add(at + PRIORITY * Long.BYTES);
     }
 
     /** See {@link halyard.book.resting.OpenViews}. */

@@ -13,56 +13,66 @@ import halyard.book.records.OrderTable;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Side;
+import halyard.orders.CacheLines;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;
 
 /**
  * Loads the memory that a group of actions is about to need. Matching one action is a chain of cache misses, each
- * waiting for the last. Taking one link of every action's chain at a time lets the processor overlap them.
+ * waiting for the last. So each round lists the next link of every chain, reading only what is loaded, and then loads them together.
  *
- * <p>No branch depends on an action or on what is loaded, since a wrong guess would throw the later loads away. A chain
- * that has ended goes on through {@link Slab#NONE}, which reads as zeros. The loops touch no object or array, whose checks
- * would leave the processor room for fewer loads.
+ * <p>Hardly a branch depends on an action or on what is loaded, since it would be a coin toss. A chain that has ended goes on through
+ * {@link Slab#NONE}, which reads as zeros.
  */
 public final class Prefetcher {
     public static final int GROUP = 64;
 
-    // The words of a row. First come the rows of the orders that are named, of which a quote has two. Then come those
-    // of new orders, and then a second one for each named order that is placed again, as a new one is.
+    /** A quote has a row for each side that it ends, each that it places, and each that it meets. */
+    private static final int ROWS_AN_ACTION = 2;
+
+    private static final int MOST_LINES_AN_ACTION = 32;
+
+    // The words of a row.
     private static final int ACTION = 0;
-    /** In place of the action, once that is located. */
-    private static final int SESSION = ACTION;
-
     private static final int BOOK = 1;
-    private static final int BUCKET = 2;
-    private static final int LADDER = 3;
-    private static final int RANK = 4;
+    private static final int ORDER = 2;
+    private static final int NODE = 3;
+
+    // Only of an order that is there already.
+    private static final int BUCKET = 4;
     private static final int SCOPE = 5;
+    /** All ones if it leaves the books. */
+    private static final int ENDS = 6;
+    /** Where it is placed again, or 0. */
+    private static final int PRICE = 7;
 
-    /** Of an action that names an order: all ones if it ends that order. */
-    private static final int ENDS = LADDER;
+    // Only of an order that is to be placed.
+    private static final int LADDER = 4;
+    private static final int RANK = 5;
+    /** In the first rows: a list of the rows that are searching for their level. */
+    private static final int SEARCHER = 6;
 
-    /** Likewise: its price, or 0 unless it is a replace or a quote. */
-    private static final int PRICE = RANK;
-
-    /** In the first rows of new orders: a list of the rows that are searching for their level. */
-    private static final int SEARCHER = SCOPE;
-
-    /** Likewise, once the heads are loaded: a list of what the orders that cross will meet. */
-    private static final int MAKER = BUCKET;
-
-    private static final int ORDER = 6;
-    private static final int NODE = 7;
     private static final long ROW = 8 * Long.BYTES;
+    private static final long PART = GROUP * ROWS_AN_ACTION * ROW;
 
     private final RestingOrders resting;
-    private final ByteBuffer rows = PageReserve.take((int) (4 * GROUP * ROW));
+    private final CacheLines lines = new CacheLines(GROUP * MOST_LINES_AN_ACTION);
+    private final ByteBuffer rows = PageReserve.take((int) (3 * PART));
 
-    /** Where the rows of new orders begin. Those of named orders end there. */
-    private final long news = BufferUtil.address(rows) + 2 * GROUP * ROW;
+    /** The rows of the orders that actions name end here, and those of the orders to be placed begin. */
+    private final long middle = BufferUtil.address(rows) + PART;
+
+    /** The rows of the first orders that those will meet. */
+    private final long firstMaker = middle + PART;
 
     private long firstNamed;
-    private long endOfNews;
+    private long endOfPlaced;
+    private long endOfSearchers;
+    private long endOfMakers;
+
+    // See Slab.origins.
+    private long orders;
+    private long nodes;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
@@ -72,28 +82,45 @@ public final class Prefetcher {
     }
 
     public void prefetch(Action[] actions, int count) {
-        sort(actions, Math.min(count, GROUP));
+        int size = Math.min(count, GROUP);
+        orders = resting.table().origins();
+        nodes = resting.ladders().origins();
+        sort(actions, size);
         locate(actions);
-        boolean hasQuotes = endOfNews - firstNamed < Math.min(count, GROUP) * ROW;
-        long first = hasQuotes ? addQuotes(actions, Math.min(count, GROUP)) : firstNamed;
-        long end = endOfNews;
-        long orders = resting.table().origins();
-        long nodes = resting.ladders().origins();
-        long sum = resting.weights().warm(actions, Math.min(count, GROUP))
-                + loadHeads(first, end)
-                + loadOrders(first, news, orders)
-                + loadNeighbours(first, news, orders, resting.table().annexOrigins());
-        long last = addReplacements(first, news, end, orders);
-        loaded = sum
-                + searchFromRoots(news, loadForks(news, last, nodes), nodes)
-                + loadLevels(first, news, last, orders, nodes)
-                + loadMakers(news, listBestLevelsMet(news, last), orders, nodes);
+        if (endOfPlaced - firstNamed < size * ROW) {
+            locateQuotes(actions, size);
+        }
+        lines.load();
+        loaded = resting.weights().warm(actions, size);
+        listFirstInBuckets();
+        lines.load();
+        listNamedOrders();
+        lines.load();
+        addReplacements();
+        listNeighbours(firstNamed, middle);
+        listShortcutsAndLevelsMet();
+        lines.load();
+        listParents(firstNamed, middle);
+        listForks();
+        listMakers();
+        lines.load();
+        listLevels();
+        listNeighbours(firstMaker, endOfMakers);
+        listParents(firstMaker, endOfMakers);
+        listBucketsOfMakers();
+        lines.load();
+        while (endOfSearchers > middle) {
+            descend();
+            lines.load();
+        }
+        listTails();
+        lines.load();
     }
 
     /** Gives a row to each action but the quotes. */
     private void sort(Action[] actions, int count) {
-        long front = news;
-        long back = news;
+        long front = middle;
+        long back = middle;
         for (int i = 0; i < count; i++) {
             if (!actions[i].isQuote()) {
                 long isNew = same(actions[i].kind.ordinal(), ActionKind.NEW.ordinal());
@@ -103,198 +130,195 @@ public final class Prefetcher {
             }
         }
         firstNamed = front;
-        endOfNews = back;
-    }
-
-    /** Each side names the account's standing one, which it ends and places again. Returns the first of all rows. */
-    private long addQuotes(Action[] actions, int count) {
-        long row = firstNamed;
-        for (int i = 0; i < count; i++) {
-            Action quote = actions[i];
-            if (quote.isQuote()) {
-                row -= 2 * ROW;
-                locateSide(row, quote, Side.BUY, quote.price);
-                locateSide(row + ROW, quote, Side.SELL, quote.terms().offerPrice);
-            }
-        }
-        return row;
-    }
-
-    private void locateSide(long row, Action quote, Side side, long price) {
-        OrderIndex index = resting.index();
-        Memory.set(row, SCOPE, OrderTable.scopeOfQuote(quote.account, quote.instrument));
-        Memory.set(row, BUCKET, index.bucketAt(index.hashOfQuote(quote.account, quote.instrument, side)));
-        Memory.set(row, BOOK, resting.existingBook(quote.instrument));
-        Memory.set(row, SESSION, resting.sessions().rows().existingOrdersAt(quote.session));
-        Memory.set(row, ENDS, -1);
-        Memory.set(row, PRICE, price);
+        endOfPlaced = back;
     }
 
     private void locate(Action[] actions) {
-        RestingOrders books = resting;
-        OrderIndex index = books.index();
-        SessionRows sessions = books.sessions().rows();
-        for (long row = firstNamed; row < news; row += ROW) {
+        OrderIndex index = resting.index();
+        for (long row = firstNamed; row < middle; row += ROW) {
             Action action = actions[(int) Memory.get(row, ACTION)];
             int kind = action.kind.ordinal();
+            locate(row, action, index.hash(action.account, action.instrument, action.refId));
             Memory.set(row, SCOPE, OrderTable.scope(action.account, action.instrument));
-            Memory.set(row, BUCKET, index.bucketAt(index.hash(action.account, action.instrument, action.refId)));
-            Memory.set(row, BOOK, books.existingBook(action.instrument));
-            Memory.set(row, SESSION, sessions.existingOrdersAt(action.session));
             Memory.set(row, ENDS, same(kind, ActionKind.CANCEL.ordinal()));
             Memory.set(row, PRICE, action.price & same(kind, ActionKind.REPLACE.ordinal()));
         }
-        for (long row = news; row < endOfNews; row += ROW) {
+        for (long row = middle; row < endOfPlaced; row += ROW) {
             Action action = actions[(int) Memory.get(row, ACTION)];
-            long book = books.existingBook(action.instrument);
-            long ladder = Book.ladder(book, action.side);
-            Memory.set(row, BUCKET, index.bucketAt(index.hash(action.account, action.instrument, action.clientId)));
-            Memory.set(row, BOOK, book);
-            Memory.set(row, SESSION, sessions.existingOrdersAt(action.session));
+            locate(row, action, index.hash(action.account, action.instrument, action.clientId));
+            long ladder = Book.ladder(Memory.get(row, BOOK), action.side);
             Memory.set(row, LADDER, ladder);
             Memory.set(row, RANK, Ladder.rankOf(ladder, action.price));
         }
     }
 
-    private static long loadHeads(long first, long end) {
-        long sum = 0;
-        for (long row = first; row < end; row += ROW) {
-            Memory.set(row, ORDER, OrderIndex.head(Memory.get(row, BUCKET)));
-            sum += Book.sequence(Memory.get(row, BOOK)) + Memory.get(Memory.get(row, SESSION), 0);
+    private void locateQuotes(Action[] actions, int count) {
+        for (int i = 0; i < count; i++) {
+            Action quote = actions[i];
+            if (quote.isQuote()) {
+                locateSide(quote, Side.BUY, quote.price);
+                locateSide(quote, Side.SELL, quote.terms().offerPrice);
+            }
         }
-        return sum;
     }
 
-    private static long loadOrders(long first, long news, long orders) {
-        long sum = 0;
-        for (long row = first; row < news; row += ROW) {
-            long at = Slab.at(orders, (int) Memory.get(row, ORDER));
-            // An order is nearly always the first or the second in its bucket.
+    /** It names the account's standing side, which it ends and places again. */
+    private void locateSide(Action quote, Side side, long price) {
+        firstNamed -= ROW;
+        locate(firstNamed, quote, resting.index().hashOfQuote(quote.account, quote.instrument, side));
+        Memory.set(firstNamed, SCOPE, OrderTable.scopeOfQuote(quote.account, quote.instrument));
+        Memory.set(firstNamed, ENDS, -1);
+        Memory.set(firstNamed, PRICE, price);
+    }
+
+    private void locate(long row, Action action, int hash) {
+        long bucket = resting.index().bucketAt(hash);
+        long book = resting.existingBook(action.instrument);
+        Memory.set(row, BUCKET, bucket);
+        Memory.set(row, BOOK, book);
+        lines.add(bucket);
+        lines.add(book);
+        lines.add(resting.sessions().rows().existingOrdersAt(action.session));
+    }
+
+    private void listFirstInBuckets() {
+        for (long row = firstNamed; row < middle; row += ROW) {
+            listOrder(row, OrderIndex.head(Memory.get(row, BUCKET)));
+        }
+    }
+
+    /** An order is nearly always the first or the second in its bucket. */
+    private void listNamedOrders() {
+        for (long row = firstNamed; row < middle; row += ROW) {
+            long at = Memory.get(row, ORDER);
             long isNamed = same(Order.scope(at), Memory.get(row, SCOPE));
-            Memory.set(row, ORDER, pick(isNamed, Memory.get(row, ORDER), Order.chain(at)));
-            sum += Order.priority(at);
+            listOrder(row, (int) pick(isNamed, OrderIndex.head(Memory.get(row, BUCKET)), Order.chain(at)));
         }
-        return sum;
     }
 
-    /** Only its order tells a replace's side. Returns the end of all rows. */
-    private static long addReplacements(long first, long news, long end, long orders) {
-        long last = end;
-        for (long row = first; row < news; row += ROW) {
-            long book = Memory.get(row, BOOK);
-            long ladder = Book.ladderOf(book, Slab.at(orders, (int) Memory.get(row, ORDER)));
-            Memory.set(last, BOOK, book);
+    /** Only its order tells a replace's side. */
+    private void addReplacements() {
+        long last = endOfPlaced;
+        for (long row = firstNamed; row < middle; row += ROW) {
+            long ladder = Book.ladderOf(Memory.get(row, BOOK), Memory.get(row, ORDER));
             Memory.set(last, LADDER, ladder);
             Memory.set(last, RANK, Ladder.rankOf(ladder, Memory.get(row, PRICE)));
             last += ROW & ~same(Memory.get(row, PRICE), 0);
         }
-        return last;
+        endOfPlaced = last;
     }
 
-    /** Lists the rows whose shortcut fails, and returns the list's end. */
-    private static long loadForks(long first, long end, long nodes) {
+    /** Lists an order's level and annex, the orders beside it in its queue and, if it ends, those in its session's list. */
+    private void listNeighbours(long first, long end) {
+        long annexes = resting.table().annexOrigins();
         for (long row = first; row < end; row += ROW) {
-            Memory.set(row, NODE, Ladder.shortcut(Memory.get(row, LADDER), Memory.get(row, RANK)));
+            long at = Memory.get(row, ORDER);
+            int ends = (int) Memory.get(row, ENDS);
+            listNode(row, Order.level(at));
+            lines.add(Slab.at(annexes, Math.abs(Order.extra(at))));
+            lines.add(Slab.at(orders, Order.previous(at)));
+            lines.add(Slab.at(orders, Order.next(at)));
+            lines.add(Slab.at(orders, Order.newer(at) & ends));
+            lines.add(Slab.at(orders, Order.older(at) & ends));
         }
-        long listEnd = first;
+    }
+
+    /** Lists the fork from which an order's level may go. */
+    private void listParents(long first, long end) {
         for (long row = first; row < end; row += ROW) {
-            long fork = Slab.at(nodes, (int) Memory.get(row, NODE));
+            long level = Memory.get(row, NODE);
+            lines.add(Slab.at(nodes, Node.parent(level) & (int) same(Node.head(level), Node.tail(level))));
+        }
+    }
+
+    private void listShortcutsAndLevelsMet() {
+        long end = firstMaker;
+        for (long row = middle; row < endOfPlaced; row += ROW) {
+            long ladder = Memory.get(row, LADDER);
+            long rank = Memory.get(row, RANK);
+            lines.add(Ladder.shortcutAt(ladder, rank));
+            long makers = Book.opposite(ladder);
+            long limit = Ladder.rankOf(makers, Ladder.rankOf(ladder, rank));
+            Memory.set(end, LADDER, makers);
+            end += ROW & ~((limit - Ladder.bestRank(makers)) >> (Long.SIZE - 1));
+        }
+        endOfMakers = end;
+        for (long row = firstMaker; row < end; row += ROW) {
+            long makers = Memory.get(row, LADDER);
+            listNode(row, Ladder.best(makers));
+            lines.add(Book.pricesAt(Book.bidsBeside(makers)));
+        }
+    }
+
+    private void listMakers() {
+        for (long row = firstMaker; row < endOfMakers; row += ROW) {
+            listOrder(row, Node.head(Memory.get(row, NODE)));
+            Memory.set(row, ENDS, -1);
+        }
+    }
+
+    private void listBucketsOfMakers() {
+        for (long row = firstMaker; row < endOfMakers; row += ROW) {
+            lines.add(resting.index().bucketOf(Memory.get(row, ORDER)));
+        }
+    }
+
+    private void listForks() {
+        for (long row = middle; row < endOfPlaced; row += ROW) {
+            listNode(row, Ladder.shortcut(Memory.get(row, LADDER), Memory.get(row, RANK)));
+        }
+    }
+
+    /** A row whose shortcut fails begins a search from its root. */
+    private void listLevels() {
+        long end = middle;
+        for (long row = middle; row < endOfPlaced; row += ROW) {
+            long fork = Memory.get(row, NODE);
             long rank = Memory.get(row, RANK);
             long fits = same(Node.rank(fork) >>> Node.DIGIT_BITS, rank >>> Node.DIGIT_BITS);
-            Memory.set(
-                    row,
-                    NODE,
-                    pick(fits, Node.child(fork, Node.lastDigit(rank)), Ladder.root(Memory.get(row, LADDER))));
-            Memory.set(listEnd, SEARCHER, row);
-            listEnd += ROW & ~fits;
+            int root = Ladder.root(Memory.get(row, LADDER));
+            listNode(row, (int) pick(fits, Node.child(fork, Node.lastDigit(rank)), root));
+            Memory.set(end, SEARCHER, row);
+            end += ROW & ~fits;
         }
-        return listEnd;
+        endOfSearchers = end;
     }
 
-    /** Each search ends at a level or at none. Returns the number of rounds. */
-    private static long searchFromRoots(long first, long listEnd, long nodes) {
-        long rounds = 0;
-        for (long end = listEnd; end > first; rounds++) {
-            long kept = first;
-            for (long entry = first; entry < end; entry += ROW) {
-                long row = Memory.get(entry, SEARCHER);
-                long node = Slab.at(nodes, (int) Memory.get(row, NODE));
-                long rank = Memory.get(row, RANK);
-                long isLevel = same(Node.span(node), 0);
-                long covers = same((Node.rank(node) ^ rank) >>> Node.span(node), 0);
-                long child = Node.child(node, Node.digit(node, rank & ~isLevel)) & covers & ~isLevel;
-                Memory.set(row, NODE, pick(isLevel, Memory.get(row, NODE), child));
-                Memory.set(kept, SEARCHER, row);
-                kept += ROW & ~same(child, 0);
-            }
-            end = kept;
+    /** Takes each search one step on. It ends at a level or at none. */
+    private void descend() {
+        long kept = middle;
+        for (long entry = middle; entry < endOfSearchers; entry += ROW) {
+            long row = Memory.get(entry, SEARCHER);
+            long node = Memory.get(row, NODE);
+            long rank = Memory.get(row, RANK);
+            long isLevel = same(Node.span(node), 0);
+            long covers = same((Node.rank(node) ^ rank) >>> Node.span(node), 0);
+            long child = Node.child(node, Node.digit(node, rank & ~isLevel)) & covers & ~isLevel;
+            listNode(row, (int) child);
+            Memory.set(row, NODE, pick(isLevel, node, Memory.get(row, NODE)));
+            Memory.set(kept, SEARCHER, row);
+            kept += ROW & ~same(child, 0);
         }
-        return rounds;
+        endOfSearchers = kept;
     }
 
-    /** Loads a named order's annex, the orders beside it in its queue and, if it ends, those in its session's list. */
-    private static long loadNeighbours(long first, long end, long orders, long annexes) {
-        long sum = 0;
-        for (long row = first; row < end; row += ROW) {
-            long at = Slab.at(orders, (int) Memory.get(row, ORDER));
-            int ends = (int) Memory.get(row, ENDS);
-            Memory.set(row, NODE, Order.level(at));
-            sum += Order.priority(at) + touch(annexes, Math.abs(Order.extra(at)));
-            sum += touch(orders, Order.previous(at)) + touch(orders, Order.next(at));
-            sum += touch(orders, Order.newer(at) & ends) + touch(orders, Order.older(at) & ends);
+    /** Lists the order that a placed one will follow. */
+    private void listTails() {
+        for (long row = middle; row < endOfPlaced; row += ROW) {
+            lines.add(Slab.at(orders, Node.tail(Memory.get(row, NODE))));
         }
-        return sum;
     }
 
-    /** Then loads the fork from which a named order's level may go, and the order that a placed one will follow. */
-    private static long loadLevels(long first, long news, long end, long orders, long nodes) {
-        for (long row = first; row < end; row += ROW) {
-            long level = Slab.at(nodes, (int) Memory.get(row, NODE));
-            Memory.set(row, ORDER, Node.tail(level));
-            Memory.set(row, NODE, Node.parent(level) & (int) same(Node.head(level), Node.tail(level)));
-        }
-        long sum = 0;
-        for (long row = first; row < news; row += ROW) {
-            sum += touch(nodes, (int) Memory.get(row, NODE));
-        }
-        for (long row = news; row < end; row += ROW) {
-            sum += touch(orders, (int) Memory.get(row, ORDER));
-        }
-        return sum;
+    private void listOrder(long row, int order) {
+        long at = Slab.at(orders, order);
+        Memory.set(row, ORDER, at);
+        Order.listLines(at, lines);
     }
 
-    /** Returns the list's end. */
-    private static long listBestLevelsMet(long first, long end) {
-        long listEnd = first;
-        for (long row = first; row < end; row += ROW) {
-            long ladder = Memory.get(row, LADDER);
-            long makers = Book.opposite(ladder);
-            long limit = Ladder.rankOf(makers, Ladder.rankOf(ladder, Memory.get(row, RANK)));
-            Memory.set(listEnd, MAKER, Ladder.best(makers));
-            Memory.set(listEnd, BOOK, Memory.get(row, BOOK));
-            listEnd += ROW & ~((limit - Ladder.bestRank(makers)) >> (Long.SIZE - 1));
-        }
-        return listEnd;
-    }
-
-    /** Loads each level's first order and what its end touches, and the book's prices. */
-    private long loadMakers(long first, long end, long orders, long nodes) {
-        long sum = 0;
-        for (long entry = first; entry < end; entry += ROW) {
-            Memory.set(entry, ORDER, Node.head(Slab.at(nodes, (int) Memory.get(entry, MAKER))));
-            Memory.set(entry, ENDS, -1);
-            sum += Book.lastPrice(Memory.get(entry, BOOK));
-        }
-        for (long entry = first; entry < end; entry += ROW) {
-            long at = Slab.at(orders, (int) Memory.get(entry, ORDER));
-            sum += Order.next(at) + Order.priority(at);
-            sum += touch(nodes, Node.parent(Slab.at(nodes, (int) Memory.get(entry, MAKER))));
-        }
-        return sum + loadNeighbours(first, end, orders, resting.table().annexOrigins());
-    }
-
-    private static long touch(long origins, int record) {
-        return Memory.get(Slab.at(origins, record), 0);
+    private void listNode(long row, int node) {
+        long at = Slab.at(nodes, node);
+        Memory.set(row, NODE, at);
+        lines.add(at);
     }
 
     /** All ones or zero. */
