@@ -259,7 +259,7 @@ public final class Action {
         }
         out.close(at);
         if (hasTerms) {
-            terms.write(out);
+            out.close(terms.put(out.base(), out.open()));
         }
     }
 

@@ -1,5 +1,8 @@
 package halyard.orders;
 
+import static halyard.orders.ByteWriter.putVarLong;
+import static halyard.orders.ByteWriter.putWord;
+
 /** A resting or parked order, as queries and checkpoints see it. Mutable and reused. */
 public final class OpenOrder {
     public static final int MAX_ENCODED_LENGTH = 112 + Trail.MAX_ENCODED_LENGTH + OrderDetails.MAX_ENCODED_LENGTH;
@@ -61,20 +64,21 @@ public final class OpenOrder {
     }
 
     public void write(ByteWriter out) {
-        out.writeByte(side.ordinal()
+        byte[] base = out.base();
+        long at = putWord(base, out.open(), side.ordinal()
                 | (postOnly ? 2 : 0)
                 | (forTheDay ? 4 : 0)
                 | (trail.exists ? 8 : 0)
-                | (details.exists ? 16 : 0));
-        out.writeVarLong(instrument);
-        out.writeVarLong(account);
-        out.writeVarLong(session);
-        clientId.write(out);
-        out.writeVarLong(orderId);
-        out.writeVarLong(priority - orderId);
-        out.writeVarLong(price);
-        out.writeVarLong(openQuantity);
-        out.writeVarLong(filledQuantity);
+                | (details.exists ? 16 : 0), 1);
+        at = putVarLong(base, at, instrument);
+        at = putVarLong(base, at, account);
+        at = putVarLong(base, at, session);
+        at = clientId.put(base, at);
+        at = putVarLong(base, at, orderId);
+        at = putVarLong(base, at, priority - orderId);
+        at = putVarLong(base, at, price);
+        at = putVarLong(base, at, openQuantity);
+        out.close(putVarLong(base, at, filledQuantity));
         if (trail.exists) {
             trail.write(out);
         }

@@ -1,5 +1,7 @@
 package halyard.orders;
 
+import static halyard.orders.ByteWriter.putVarLong;
+
 /**
  * What an event or a listing tells of an order beyond a plain one's fields. They exist if the order has terms, trades in an uncross, or gets
  * a priority other than its step's sequence number. Only the order's own firm may see them. Mutable and reused.
@@ -55,11 +57,11 @@ public final class OrderDetails {
 
     /** They must exist. */
     void write(ByteWriter out) {
-        terms.write(out);
-        out.writeVarLong(price);
-        out.writeVarLong(priority);
-        out.writeVarLong(reserve);
-        out.writeVarLong(shownBefore);
+        byte[] base = out.base();
+        long at = putVarLong(base, terms.put(base, out.open()), price);
+        at = putVarLong(base, at, priority);
+        at = putVarLong(base, at, reserve);
+        out.close(putVarLong(base, at, shownBefore));
     }
 
     void read(ByteReader in) {

@@ -1,5 +1,8 @@
 package halyard.orders;
 
+import static halyard.orders.ByteWriter.putVarLong;
+import static halyard.orders.ByteWriter.putWord;
+
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -108,34 +111,36 @@ public final class OrderTerms {
         unheardFrom = other.unheardFrom;
     }
 
-    void write(ByteWriter out) {
-        out.writeByte(selfTrade.ordinal()
+    /** See {@link ByteWriter#putWord}. */
+    long put(byte @Nullable [] base, long start) {
+        long at = putWord(base, start, selfTrade.ordinal()
                 | (hasStop() ? HAS_STOP : 0)
                 | (peak != NO_PEAK ? HAS_PEAK : 0)
                 | (expiresMicros != NEVER ? EXPIRES : 0)
                 | (auctionOnly ? AUCTION_ONLY : 0)
                 | (quote ? QUOTE : 0)
                 | (unheardFrom != 0 ? HAS_UNHEARD_FROM : 0)
-                | (auctionKind != null ? HAS_AUCTION_KIND : 0));
+                | (auctionKind != null ? HAS_AUCTION_KIND : 0), 1);
         if (auctionKind != null) {
-            out.writeByte(auctionKind.ordinal());
+            at = putWord(base, at, auctionKind.ordinal(), 1);
         }
         if (hasStop()) {
-            out.writeVarLong(stopPrice);
+            at = putVarLong(base, at, stopPrice);
         }
         if (peak != NO_PEAK) {
-            out.writeVarLong(peak);
+            at = putVarLong(base, at, peak);
         }
         if (expiresMicros != NEVER) {
-            out.writeVarLong(expiresMicros);
+            at = putVarLong(base, at, expiresMicros);
         }
         if (quote) {
-            out.writeVarLong(offerPrice);
-            out.writeVarLong(offerQuantity);
+            at = putVarLong(base, at, offerPrice);
+            at = putVarLong(base, at, offerQuantity);
         }
         if (unheardFrom != 0) {
-            out.writeVarLong(unheardFrom);
+            at = putVarLong(base, at, unheardFrom);
         }
+        return at;
     }
 
     void read(ByteReader in) {

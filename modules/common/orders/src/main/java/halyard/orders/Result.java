@@ -164,11 +164,12 @@ public final class Result {
     }
 
     private void writeExtension(ByteWriter out) {
-        out.writeByte(EXTENDED);
-        out.writeByte(outcome.ordinal() << 1 | (details.exists ? 1 : 0));
-        out.writeVarLong(cutCount);
-        out.writeVarLong(orderPrice);
-        out.writeVarLong(cancelledQuantity);
+        byte[] base = out.base();
+        long at = putWord(base, out.open(), EXTENDED, 1);
+        at = putWord(base, at, outcome.ordinal() << 1 | (details.exists ? 1 : 0), 1);
+        at = putVarLong(base, at, cutCount);
+        at = putVarLong(base, at, orderPrice);
+        out.close(putVarLong(base, at, cancelledQuantity));
         if (details.exists) {
             details.write(out);
         }

@@ -192,6 +192,8 @@ public final class EventFanOut {
             long firstNote = pieceOffset == NO_PIECE ? TopicNotes.UNKNOWN : notes.firstOf(pieceOffset + block);
             if (firstNote == TopicNotes.UNKNOWN) {
                 sortBlock(block);
+            } else if (firstNote == TopicNotes.AMID_A_STEP) {
+                groups.add(block + EventBlock.length(piece, block), ALL_SEATS);
             } else {
                 sortByNotes(block, firstNote);
             }

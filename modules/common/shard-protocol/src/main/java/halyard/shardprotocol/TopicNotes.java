@@ -16,6 +16,9 @@ import org.agrona.DirectBuffer;
 public final class TopicNotes {
     static final int UNKNOWN = -1;
 
+    /** In place of a block's first note: it has only fills and cuts, of a step that began before it, in a group that goes on. */
+    static final int AMID_A_STEP = -2;
+
     // In place of a note's instrument.
     static final int NO_INSTRUMENT = 0;
     static final int TRADE = Action.MAX_INSTRUMENT + 1;
@@ -45,12 +48,14 @@ public final class TopicNotes {
     private long firstOpenNote;
     private int groups;
     private boolean isLaterStep;
+    private boolean hasStep;
     private boolean mustBeRead;
 
     public void note(Action action, int otherOwner, int startInBlock) {
         add(action.session, action.instrument, isLaterStep ? SAME_GROUP : startInBlock);
         groups += isLaterStep ? 0 : 1;
         isLaterStep = false;
+        hasStep = true;
         mustBeRead |= MassCancel.isStandIn(action);
         if (otherOwner != EventReader.NO_OWNER) {
             add(otherOwner, NO_INSTRUMENT, SAME_GROUP);
@@ -85,11 +90,13 @@ public final class TopicNotes {
         boolean isNoted = !mustBeRead && ended == groups && !EventBlock.continuesGroup(block, 0);
         notedFrom = isNoted ? Math.min(notedFrom, offset) : offset + EventBlock.length(block, 0);
         blockOffsets[slotOf(blockCount)] = offset;
-        firstNotes[slotOf(blockCount++)] = isNoted ? firstOpenNote : UNKNOWN;
+        boolean isAmidAStep = !mustBeRead && !hasStep && ended == 0;
+        firstNotes[slotOf(blockCount++)] = isNoted ? firstOpenNote : isAmidAStep ? AMID_A_STEP : UNKNOWN;
         add(0, NO_INSTRUMENT, EventBlock.HEADER_LENGTH); // It ends the last group.
         firstOpenNote = noteCount;
         groups = 0;
         isLaterStep = false;
+        hasStep = false;
         mustBeRead = false;
     }
 
@@ -97,7 +104,7 @@ public final class TopicNotes {
         return offset >= notedFrom;
     }
 
-    /** The number of the first note of the block at an offset, or {@link #UNKNOWN}. */
+    /** The number of the first note of the block at an offset, or {@link #AMID_A_STEP}, or {@link #UNKNOWN}. */
     long firstOf(long blockOffset) {
         long low = Math.max(0, blockCount - MAX_BLOCKS);
         long high = blockCount - 1;
@@ -107,7 +114,7 @@ public final class TopicNotes {
             long found = blockOffsets[slotOf(middle)];
             if (found == blockOffset) {
                 long first = firstNotes[slotOf(middle)];
-                return noteCount - first <= MAX_NOTES ? first : UNKNOWN;
+                return first == AMID_A_STEP || noteCount - first <= MAX_NOTES ? first : UNKNOWN;
             }
             if (found < blockOffset) {
                 low = middle + 1;

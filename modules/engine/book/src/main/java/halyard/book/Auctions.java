@@ -10,7 +10,7 @@ import halyard.book.records.Ladders;
 import halyard.book.records.Order;
 import halyard.book.records.OrderTable;
 import halyard.book.resting.RestingOrders;
-import halyard.book.resting.UncrossPrefetcher;
+import halyard.book.resting.SweepPrefetcher;
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
 import halyard.orders.Corridor;
@@ -31,6 +31,8 @@ final class Auctions {
 
     private final RestingOrders resting;
     private final OrderTable orders;
+    private final SweepPrefetcher buys;
+    private final SweepPrefetcher sells;
     private final Markets markets;
     private final Rules rules;
     private final Steps steps;
@@ -44,6 +46,8 @@ final class Auctions {
         this.consequences = consequences;
         resting = parts.resting();
         orders = resting.table();
+        buys = new SweepPrefetcher(resting);
+        sells = new SweepPrefetcher(resting);
         markets = resting.markets();
         rules = parts.rules();
         steps = parts.steps();
@@ -146,13 +150,13 @@ final class Auctions {
         long offers = Book.opposite(bids);
         Result result = steps.result;
         int sell = resting.firstThrough(offers, price);
-        var buys = new UncrossPrefetcher(resting, bids, price);
-        var sells = new UncrossPrefetcher(resting, offers, price);
-        sells.beforeOrder();
+        buys.begin(bids, Ladder.rankOf(bids, price));
+        sells.begin(offers, Ladder.rankOf(offers, price));
+        sells.beforeOrder(Long.MAX_VALUE);
         for (int buy = resting.firstThrough(bids, price);
                 buy != NONE && sell != NONE;
                 buy = resting.firstThrough(bids, price)) {
-            buys.beforeOrder();
+            buys.beforeOrder(Long.MAX_VALUE);
             long at = orders.at(buy);
             steps.beginFor(book, at, ActionKind.REPLACE);
             resting.readDetails(at, result.details);
@@ -162,7 +166,7 @@ final class Auctions {
                 long quantity = Math.min(result.openQuantity, Order.openQuantity(orders.at(sell)));
                 result.openQuantity -= quantity;
                 if (!fills.trade(market, book, offers, sell, price, quantity, result)) {
-                    sells.beforeOrder();
+                    sells.beforeOrder(Long.MAX_VALUE);
                     sell = resting.firstThrough(offers, price);
                 }
             }

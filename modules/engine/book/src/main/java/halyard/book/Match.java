@@ -66,7 +66,7 @@ final class Match {
         long lowest = market.isPlain() ? 0 : market.lowestInCorridors(book);
         long highest = market.isPlain() ? Long.MAX_VALUE : market.highestInCorridors(book);
         long filledBefore = result.filledQuantity;
-        int prefetchedFills = SweepPrefetcher.FIRST_FILLS;
+        int meetings = 0;
         boolean metOwn = false;
         boolean isCutShort = false;
         while (open > 0 && Ladder.hasLevelThrough(makers, limit)) {
@@ -76,8 +76,11 @@ final class Match {
                 isCutShort = true;
                 break;
             }
-            if (result.fillCount == prefetchedFills) {
-                prefetchedFills += sweeps.prefetch(makers, limit, open, result.fillCount);
+            if (++meetings >= SweepPrefetcher.FIRST_MEETINGS) {
+                if (meetings == SweepPrefetcher.FIRST_MEETINGS) {
+                    sweeps.begin(makers, limit);
+                }
+                sweeps.beforeOrder(open);
             }
             int maker = resting.first(makers);
             long at = orders.at(maker);

@@ -1,6 +1,7 @@
 package halyard.history;
 
 import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The index entries of one stretch of the tail: a hash table that is filled once, and never grows or deletes. */
@@ -36,9 +37,11 @@ final class RecentTable {
 
     /** Loads the slots of these hashes into the cache. One of many misses in a tight loop costs a tenth of one alone. */
     long warm(long[] hashes, int hashCount) {
+        long first = slots.addressOffset();
+        int homeShift = shift;
         long sum = 0;
         for (int i = 0; i < hashCount; i++) {
-            sum += entry(home(hashes[i]));
+            sum += UnsafeApi.getLong(first + (hashes[i] >>> homeShift) * Long.BYTES);
         }
         return sum;
     }

@@ -92,14 +92,8 @@ public final class Annexes {
         return terms;
     }
 
-    /** See {@link Slab#origins}. */
-    long origins() {
-        return records.origins();
-    }
-
-    /** Loads the order's further record, with no branch. The result means nothing, but must be kept. */
-    long warm(long order) {
-        return records.get(Math.abs(Order.extra(order)), 0);
+    long extraOf(long order) {
+        return records.at(Math.abs(Order.extra(order)));
     }
 
     /** Frees the record of its terms too. */

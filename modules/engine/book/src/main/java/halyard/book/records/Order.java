@@ -130,7 +130,7 @@ public final class Order {
     }
 
     /** Where that number lies, as a bucket's does. */
-    static long chainLink(long at) {
+    public static long chainLink(long at) {
         return at + (long) CHAIN_HALF * Integer.BYTES;
     }
 

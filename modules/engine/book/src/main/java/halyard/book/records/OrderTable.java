@@ -35,10 +35,6 @@ public final class OrderTable {
         return records.origins();
     }
 
-    public long annexOrigins() {
-        return annexes.origins();
-    }
-
     /** Makes an order that has a name and a side, and nothing else yet. */
     public int create(int account, int instrument, ClientId id, Side side, boolean postOnly, boolean forTheDay) {
         int order = records.allocate(Order.WORDS);
@@ -97,9 +93,9 @@ public final class OrderTable {
         }
     }
 
-    /** Loads the rest of what the end of an order touches, outside its queue. The result means nothing, but must be kept. */
-    public long warmAround(long at) {
-        return annexes.warm(at) + Order.older(at(Order.newer(at))) + Order.newer(at(Order.older(at)));
+    /** The place of an order's annex or terms, or else of zeros. */
+    public long extraOf(long at) {
+        return annexes.extraOf(at);
     }
 
     /** A hash of all that a checkpoint keeps of the order, and of nothing that depends on where it is stored. */

@@ -210,12 +210,12 @@ public final class Prefetcher {
 
     /** Lists an order's level and annex, the orders beside it in its queue and, if it ends, those in its session's list. */
     private void listNeighbours(long first, long end) {
-        long annexes = resting.table().annexOrigins();
+        OrderTable table = resting.table();
         for (long row = first; row < end; row += ROW) {
             long at = Memory.get(row, ORDER);
             int ends = (int) Memory.get(row, ENDS);
             listNode(row, Order.level(at));
-            lines.add(Slab.at(annexes, Math.abs(Order.extra(at))));
+            lines.add(table.extraOf(at));
             lines.add(Slab.at(orders, Order.previous(at)));
             lines.add(Slab.at(orders, Order.next(at)));
             lines.add(Slab.at(orders, Order.newer(at) & ends));
