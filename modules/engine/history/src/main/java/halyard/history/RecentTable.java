@@ -37,11 +37,12 @@ final class RecentTable {
 
     /** Loads the slots of these hashes into the cache. One of many misses in a tight loop costs a tenth of one alone. */
     long warm(long[] hashes, int hashCount) {
+        byte[] base = slots.byteArray();
         long first = slots.addressOffset();
         int homeShift = shift;
         long sum = 0;
         for (int i = 0; i < hashCount; i++) {
-            sum += UnsafeApi.getLong(first + (hashes[i] >>> homeShift) * Long.BYTES);
+            sum += UnsafeApi.getLong(base, first + (hashes[i] >>> homeShift) * Long.BYTES);
         }
         return sum;
     }

@@ -1,5 +1,6 @@
 package halyard.book.markets;
 
+import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,6 +25,16 @@ public final class Markets {
 
     public Market of(int instrument) {
         return instrument < byInstrument.length ? byInstrument[instrument] : plain;
+    }
+
+    /** Loads what any action reads of these ones' markets. The result means nothing, but must be kept. */
+    public long warm(Action[] actions, int count) {
+        long sum = 0;
+        for (int i = byInstrument.length == 0 ? count : 0; i < count; i++) {
+            Market market = of(actions[i].instrument);
+            sum += market.instrument + market.phase.ordinal() + market.expiries.firstMicros();
+        }
+        return sum;
     }
 
     public Market add(int instrument) {

@@ -91,7 +91,7 @@ public final class Prefetcher {
             locateQuotes(actions, size);
         }
         lines.load();
-        loaded = resting.weights().warm(actions, size);
+        loaded = resting.weights().warm(actions, size) + resting.markets().warm(actions, size);
         listFirstInBuckets();
         lines.load();
         listNamedOrders();
