@@ -8,6 +8,8 @@ import halyard.orders.MarketControl;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class MassTripTest {
@@ -35,6 +37,27 @@ class MassTripTest {
 
         assertThat(cpuNs() - startNs).isLessThan(3_000_000_000L);
         assertThat(books.openOrderCount()).isZero();
+    }
+
+    @Test
+    void aPullFindsJustTheSidesThatRemainAfterAnyQuotes() {
+        var random = new SplittableRandom(1);
+        int[][] open = new int[4][6];
+        for (int i = 0; i < 20_000; i++) {
+            int account = random.nextInt(1, open.length);
+            if (random.nextInt(12) == 0) {
+                assertThat(books.cancelQuotes(account, MarketControl.EVERY, IGNORE))
+                        .isEqualTo(Arrays.stream(open[account]).sum());
+                Arrays.fill(open[account], 0);
+            } else {
+                Action quote = action(account, random.nextInt(1, open[account].length));
+                int bid = random.nextInt(2);
+                int offer = random.nextInt(2);
+                quote.setQuote(random.nextInt(90, 93), bid, random.nextInt(100, 103), offer);
+                books.apply(quote, new Result(), IGNORE);
+                open[account][quote.instrument] = bid + offer;
+            }
+        }
     }
 
     private static long cpuNs() {

@@ -148,7 +148,7 @@ public final class Prefetcher {
             locate(row, action, index.hash(action.account, action.instrument, action.clientId));
             long ladder = Book.ladder(Memory.get(row, BOOK), action.side);
             Memory.set(row, LADDER, ladder);
-            Memory.set(row, RANK, Ladder.rankOf(ladder, action.price));
+            Memory.set(row, RANK, Ladder.rankOf(ladder, action.price) & ~same(action.price, Action.MARKET_PRICE));
         }
     }
 

@@ -145,15 +145,32 @@ class EventFanOutTest implements BatchMatcher.Sink {
                 block += EventBlock.length(undealt, block);
             }
             int length = EventBlock.length(undealt, block);
-            var undecodable = new UnsafeBuffer(new byte[length]);
-            undecodable.setMemory(0, length, (byte) -1);
-            undecodable.putBytes(0, undealt, block, EventBlock.HEADER_LENGTH);
-            seat.noting.eventFanOut.load(block, undecodable, 0, length);
+            seat.noting.eventFanOut.load(block, undecodable(block), 0, length);
             seat.reading.eventFanOut.load(block, undealt, block, length);
 
             assertThat(excerpts(seat.noting.eventFanOut, seat.noting.bit))
                     .hasSameSizeAs(excerpts(seat.reading.eventFanOut, seat.reading.bit));
         }
+    }
+
+    @Test
+    void theMiddleOfASweepIsDealtWholeWithoutDecodingAnEvent() {
+        seatFor(SessionKey.of(9, 1));
+        for (int i = 0; i < DEEP_BOOK; i++) {
+            add(anySession(), 1, Side.SELL, 1, 100);
+        }
+        match();
+        long start = state.historyOffset;
+        undealtLength = 0;
+        add(anySession(), 1, Side.BUY, DEEP_BOOK, 100);
+        match();
+
+        int second = EventBlock.length(undealt, 0);
+        int length = EventBlock.length(undealt, second);
+        noting.load(start + second, undecodable(second), 0, length);
+
+        assertThat(second + length).isLessThan(undealtLength);
+        assertThat(excerpts(noting, seats.get(0).noting.bit)).hasSize(length);
     }
 
     @ParameterizedTest
@@ -254,6 +271,13 @@ class EventFanOutTest implements BatchMatcher.Sink {
             assertThat(excerpts(reading, seat.reading.bit)).isEqualTo(excerpts(noting, seat.noting.bit));
         }
         undealtLength = 0;
+    }
+
+    private UnsafeBuffer undecodable(int block) {
+        var copy = new UnsafeBuffer(new byte[EventBlock.length(undealt, block)]);
+        copy.setMemory(0, copy.capacity(), (byte) -1);
+        copy.putBytes(0, undealt, block, EventBlock.HEADER_LENGTH);
+        return copy;
     }
 
     private static byte[] excerpts(EventFanOut eventFanOut, long seat) {
