@@ -1,5 +1,7 @@
 package halyard.book.resting;
 
+import static halyard.book.memory.Slab.NONE;
+
 import halyard.book.memory.Memory;
 import halyard.book.memory.PageReserve;
 import halyard.book.memory.SessionRows;
@@ -92,7 +94,7 @@ public final class Prefetcher {
         }
         lines.load();
         loaded = resting.weights().warm(actions, size) + resting.markets().warm(actions, size);
-        listFirstInBuckets();
+        listFirstInBuckets(firstNamed, middle);
         lines.load();
         listNamedOrders();
         lines.load();
@@ -114,7 +116,11 @@ public final class Prefetcher {
             lines.load();
         }
         listTails();
+        listFirstInBuckets(firstMaker, endOfMakers);
         lines.load();
+        for (long end = findClimbers(); end > firstMaker; lines.load()) {
+            end = climb(end);
+        }
     }
 
     /** Gives a row to each action but the quotes. */
@@ -181,8 +187,8 @@ public final class Prefetcher {
         lines.add(resting.sessions().rows().existingOrdersAt(action.session));
     }
 
-    private void listFirstInBuckets() {
-        for (long row = firstNamed; row < middle; row += ROW) {
+    private void listFirstInBuckets(long first, long end) {
+        for (long row = first; row < end; row += ROW) {
             listOrder(row, OrderIndex.head(Memory.get(row, BUCKET)));
         }
     }
@@ -201,6 +207,7 @@ public final class Prefetcher {
         long last = endOfPlaced;
         for (long row = firstNamed; row < middle; row += ROW) {
             long ladder = Book.ladderOf(Memory.get(row, BOOK), Memory.get(row, ORDER));
+            Memory.set(row, LADDER, ladder);
             Memory.set(last, LADDER, ladder);
             Memory.set(last, RANK, Ladder.rankOf(ladder, Memory.get(row, PRICE)));
             last += ROW & ~same(Memory.get(row, PRICE), 0);
@@ -259,7 +266,8 @@ public final class Prefetcher {
 
     private void listBucketsOfMakers() {
         for (long row = firstMaker; row < endOfMakers; row += ROW) {
-            lines.add(resting.index().bucketOf(Memory.get(row, ORDER)));
+            Memory.set(row, BUCKET, resting.index().bucketOf(Memory.get(row, ORDER)));
+            lines.add(Memory.get(row, BUCKET));
         }
     }
 
@@ -307,6 +315,28 @@ public final class Prefetcher {
         for (long row = middle; row < endOfPlaced; row += ROW) {
             lines.add(Slab.at(orders, Node.tail(Memory.get(row, NODE))));
         }
+    }
+
+    /** Lists, in the makers' place, the levels whose changes are added to every fork above them. Returns the list's end. */
+    private long findClimbers() {
+        long end = firstMaker;
+        for (long row = firstNamed; row < endOfPlaced; row += ROW) {
+            Memory.set(end, 0, Memory.get(row, NODE));
+            end += Ladder.forksKeepTotals(Memory.get(row, LADDER)) ? Long.BYTES : 0;
+        }
+        return end;
+    }
+
+    private long climb(long end) {
+        long kept = firstMaker;
+        for (long entry = firstMaker; entry < end; entry += Long.BYTES) {
+            int parent = Node.parent(Memory.get(entry, 0));
+            long fork = Slab.at(nodes, parent);
+            lines.add(fork);
+            Memory.set(kept, 0, fork);
+            kept += Long.BYTES & ~same(parent, NONE);
+        }
+        return kept;
     }
 
     private void listOrder(long row, int order) {
