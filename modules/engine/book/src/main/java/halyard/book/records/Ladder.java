@@ -70,7 +70,7 @@ public final class Ladder {
         return count;
     }
 
-    public static boolean forksKeepTotals(long ladder) {
+    static boolean forksKeepTotals(long ladder) {
         return Memory.getHalf(ladder, TOTALS_HALF) != 0;
     }
 

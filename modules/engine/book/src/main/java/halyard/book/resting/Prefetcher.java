@@ -1,7 +1,5 @@
 package halyard.book.resting;
 
-import static halyard.book.memory.Slab.NONE;
-
 import halyard.book.memory.Memory;
 import halyard.book.memory.PageReserve;
 import halyard.book.memory.SessionRows;
@@ -94,7 +92,7 @@ public final class Prefetcher {
         }
         lines.load();
         loaded = resting.weights().warm(actions, size) + resting.markets().warm(actions, size);
-        listFirstInBuckets(firstNamed, middle);
+        listFirstInBuckets();
         lines.load();
         listNamedOrders();
         lines.load();
@@ -116,11 +114,7 @@ public final class Prefetcher {
             lines.load();
         }
         listTails();
-        listFirstInBuckets(firstMaker, endOfMakers);
         lines.load();
-        for (long end = findClimbers(); end > firstMaker; lines.load()) {
-            end = climb(end);
-        }
     }
 
     /** Gives a row to each action but the quotes. */
@@ -187,8 +181,8 @@ public final class Prefetcher {
         lines.add(resting.sessions().rows().existingOrdersAt(action.session));
     }
 
-    private void listFirstInBuckets(long first, long end) {
-        for (long row = first; row < end; row += ROW) {
+    private void listFirstInBuckets() {
+        for (long row = firstNamed; row < middle; row += ROW) {
             listOrder(row, OrderIndex.head(Memory.get(row, BUCKET)));
         }
     }
@@ -207,7 +201,6 @@ public final class Prefetcher {
         long last = endOfPlaced;
         for (long row = firstNamed; row < middle; row += ROW) {
             long ladder = Book.ladderOf(Memory.get(row, BOOK), Memory.get(row, ORDER));
-            Memory.set(row, LADDER, ladder);
             Memory.set(last, LADDER, ladder);
             Memory.set(last, RANK, Ladder.rankOf(ladder, Memory.get(row, PRICE)));
             last += ROW & ~same(Memory.get(row, PRICE), 0);
@@ -266,8 +259,7 @@ public final class Prefetcher {
 
     private void listBucketsOfMakers() {
         for (long row = firstMaker; row < endOfMakers; row += ROW) {
-            Memory.set(row, BUCKET, resting.index().bucketOf(Memory.get(row, ORDER)));
-            lines.add(Memory.get(row, BUCKET));
+            lines.add(resting.index().bucketOf(Memory.get(row, ORDER)));
         }
     }
 
@@ -315,28 +307,6 @@ public final class Prefetcher {
         for (long row = middle; row < endOfPlaced; row += ROW) {
             lines.add(Slab.at(orders, Node.tail(Memory.get(row, NODE))));
         }
-    }
-
-    /** Lists, in the makers' place, the levels whose changes are added to every fork above them. Returns the list's end. */
-    private long findClimbers() {
-        long end = firstMaker;
-        for (long row = firstNamed; row < endOfPlaced; row += ROW) {
-            Memory.set(end, 0, Memory.get(row, NODE));
-            end += Ladder.forksKeepTotals(Memory.get(row, LADDER)) ? Long.BYTES : 0;
-        }
-        return end;
-    }
-
-    private long climb(long end) {
-        long kept = firstMaker;
-        for (long entry = firstMaker; entry < end; entry += Long.BYTES) {
-            int parent = Node.parent(Memory.get(entry, 0));
-            long fork = Slab.at(nodes, parent);
-            lines.add(fork);
-            Memory.set(kept, 0, fork);
-            kept += Long.BYTES & ~same(parent, NONE);
-        }
-        return kept;
     }
 
     private void listOrder(long row, int order) {
