@@ -62,6 +62,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [crews](crews.md) | Shards that share a thread and their connections, and what is left of the tail. |
 | [engine-cost](engine-cost.md) | What an action costs the sequencer and the matcher, an order's 256 bytes, and large uncrosses. |
 | [plain-matcher](plain-matcher.md) | The cache misses that rare features cost plain orders, and a repeat in one pass. |
+| [cache-misses](cache-misses.md) | Mass quotes, sweeps, and loading a group's cache lines in tight loops. |
 | [hot-shard](hot-shard.md) | Why the hot matcher and sequencer slowed in an overload, and what is left at 1.2 million a second. |
 | [idle-cores](idle-cores.md) | A thread for feeds, where background work runs and writes, and what the machine allows. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on one machine, phase by phase beside the limit, and the loads that it handles worst. |

@@ -65,11 +65,15 @@ public final class OpenOrder {
 
     public void write(ByteWriter out) {
         byte[] base = out.base();
-        long at = putWord(base, out.open(), side.ordinal()
-                | (postOnly ? 2 : 0)
-                | (forTheDay ? 4 : 0)
-                | (trail.exists ? 8 : 0)
-                | (details.exists ? 16 : 0), 1);
+        long at = putWord(
+                base,
+                out.open(),
+                side.ordinal()
+                        | (postOnly ? 2 : 0)
+                        | (forTheDay ? 4 : 0)
+                        | (trail.exists ? 8 : 0)
+                        | (details.exists ? 16 : 0),
+                1);
         at = putVarLong(base, at, instrument);
         at = putVarLong(base, at, account);
         at = putVarLong(base, at, session);

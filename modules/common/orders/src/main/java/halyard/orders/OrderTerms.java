@@ -113,14 +113,18 @@ public final class OrderTerms {
 
     /** See {@link ByteWriter#putWord}. */
     long put(byte @Nullable [] base, long start) {
-        long at = putWord(base, start, selfTrade.ordinal()
-                | (hasStop() ? HAS_STOP : 0)
-                | (peak != NO_PEAK ? HAS_PEAK : 0)
-                | (expiresMicros != NEVER ? EXPIRES : 0)
-                | (auctionOnly ? AUCTION_ONLY : 0)
-                | (quote ? QUOTE : 0)
-                | (unheardFrom != 0 ? HAS_UNHEARD_FROM : 0)
-                | (auctionKind != null ? HAS_AUCTION_KIND : 0), 1);
+        long at = putWord(
+                base,
+                start,
+                selfTrade.ordinal()
+                        | (hasStop() ? HAS_STOP : 0)
+                        | (peak != NO_PEAK ? HAS_PEAK : 0)
+                        | (expiresMicros != NEVER ? EXPIRES : 0)
+                        | (auctionOnly ? AUCTION_ONLY : 0)
+                        | (quote ? QUOTE : 0)
+                        | (unheardFrom != 0 ? HAS_UNHEARD_FROM : 0)
+                        | (auctionKind != null ? HAS_AUCTION_KIND : 0),
+                1);
         if (auctionKind != null) {
             at = putWord(base, at, auctionKind.ordinal(), 1);
         }

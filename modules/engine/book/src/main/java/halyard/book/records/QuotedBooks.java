@@ -112,7 +112,9 @@ final class QuotedBooks {
     }
 
     private static long keyOf(long quote) {
-        return pair(Order.account(quote), 2 * Order.instrument(quote) + Order.side(quote).ordinal());
+        return pair(
+                Order.account(quote),
+                2 * Order.instrument(quote) + Order.side(quote).ordinal());
     }
 
     private static long pair(int high, int low) {

@@ -2,7 +2,6 @@ package halyard.book.resting;
 
 import halyard.book.memory.Memory;
 import halyard.book.memory.PageReserve;
-import halyard.book.memory.SessionRows;
 import halyard.book.memory.Slab;
 import halyard.book.records.Book;
 import halyard.book.records.Ladder;
@@ -12,8 +11,8 @@ import halyard.book.records.OrderIndex;
 import halyard.book.records.OrderTable;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.Side;
 import halyard.orders.CacheLines;
+import halyard.orders.Side;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;
 
