@@ -40,7 +40,8 @@ final class Attempt extends Lane.Entry {
     /** Its place among its shard's attempts and mass cancels. */
     long turn;
     /** Unless null, it has taken from this rate limit, and gives that back if it is a repeat. */
-    RateLimits.@Nullable Allowance lender;
+    @Nullable
+    Allowance lender;
     /** If it came past the rate limit, how many of its session's loans must end before it is judged again. Otherwise 0. */
     long awaitedLoans;
     /** Why it was only looked up. */

@@ -3,7 +3,6 @@ package halyard.gateway.orders;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.ShardRules;
 import halyard.runtime.Loop;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RateLimits {
     private static final long BURST_NS = 1_000_000_000;
-
-    static final class Allowance {
-        /** See {@link SharedLimits#allowanceOf}. */
-        final AtomicLong wholeNs;
-
-        long costNs;
-        long loans;
-        long endedLoans;
-
-        Allowance(AtomicLong wholeNs) {
-            this.wholeNs = wholeNs;
-        }
-    }
 
     private final Loop loop;
     private final IntFunction<Allowance> shared;
