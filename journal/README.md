@@ -101,7 +101,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [text-simulator](text-simulator.md) | How FIX, HTTP and WebSocket came into the simulator, and what that found. |
 | [check](check.md) | Recording and checking what clients saw. |
-| [audit](audit.md) | Checking FIX and cancel-on-disconnect from outside, and what that found. |
+| [audit](audit.md) | What clients are promised under faults, which outside check covers each promise, and what the checks found. |
 | [reference-data](reference-data.md) | Why symbols, ticks and accounts are journaled, and who seeds them. |
 | [trading-status](trading-status.md) | Halts on the feed without sequence numbers, and ending a day exactly once. |
 | [firm-history](firm-history.md) | Starting at a time, one firm's stream, and the tables that answer its customers. |
