@@ -45,11 +45,25 @@ Each cell is what that step gains by itself, on top of those above it.
 
 No event or stored byte changed.
 
+Together, [`halyard costs`](costs.md) gave the matcher 0.76 of 0.4.0 on quotes, in one run. **Its budget is still missed.**
+
+## In a cluster
+
+Each cell is one run of 5 to 8 s on a new default venue with no feeds, for the worse near site, in ms. Nothing else ran, and the host withheld up to 0.6 cores. Nothing was rejected, by either build.
+
+| | before (`2da8244b`) | after (`97550ed3`) |
+| --- | --- | --- |
+| `mass-quotes`: p50 / p99 | 6.1 / 49 and 5.8 / 40 | 4.4 / 22 and, under a profiler, 4.3 / 26 |
+| `sweeps`, with one sweep: p99 / p99.9 / longest | 11.4 / 84 / 125 | 6.1 / 67 / 98 |
+
+The 575 ms did not return with the earlier build either. It was from another host, and a venue that had had other loads. That build's sweep also had a worse median, so its minute may have been slower.
+On mass quotes the near sites' matchers now take 2.5 cores. We didn't trace what the remaining tail waits for.
+
 ## What gained nothing
 
 | change | result |
 | --- | --- |
-| Loading the forks above a level, in ladders that keep totals, and the first order in a maker's bucket (TRIED) | 1.00 on deep books, 0.99 on `retail` and 1.01 on the spike. Adding to those forks is 8% of a deep book's action, but the rounds cost as much. |
+| Loading the forks above a level, in ladders that keep totals, and the first order in a maker's bucket (`c0be1c7c`) | 1.00 on deep books, 0.99 on `retail` and 1.01 on the spike. Adding to those forks is 8% of a deep book's action, but the rounds cost as much. |
 | Keeping the forks' totals only once a fill-or-kill has asked | Not built. The first to ask would wait for a walk of up to a million levels. |
 | Looking for stalls | Of over 100,000 turns, about 200 took over 0.2 ms of CPU time. Their samples lay all over the code, so we blame the host. |
 
