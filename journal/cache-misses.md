@@ -45,7 +45,7 @@ Each cell is what that step gains by itself, on top of those above it.
 
 No event or stored byte changed.
 
-Together, [`halyard costs`](costs.md) gave the matcher 0.76 of 0.4.0 on quotes, in one run. **Its budget is still missed.**
+Together they gave 0.93 of the build before in [`halyard costs`](costs.md), on `quotes` and on `replaces`. Against 0.4.0 the matcher was 0.76 and 0.85 in two runs on `quotes`, and 0.60 in one on `trades`. **On quotes its budget is still missed.**
 
 ## In a cluster
 
