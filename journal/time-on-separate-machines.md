@@ -166,7 +166,7 @@ The return's rejects are the client library's own, in the second in which it wen
 
 - **At the peak, the network.** With all sites up, an ack takes 1.1 to 1.5 times the bare path's time, and the tunnel's thread is the busiest on every machine.
 - **Without North, the tail** is 2.3 times the bare path's. We have not traced why. A segment that is resent to West would hold up all behind it for a round trip.
-- **Beyond that, one shard's sequencer,** at 1.0 µs an action on these machines. The 24 machines have not run the later builds.
+- **Beyond that, one shard's sequencer,** at 1.0 µs an action on these machines. [0.5.0](#on-050) ran only on slower ones.
 
 ## On 0.5.0
 
@@ -177,3 +177,84 @@ The gateway, the sequencer's turns and the matchers' threads have changed since.
 3. When the sites share no cores, does North's return at the peak cause any reject, and what is the p99 through it? Its processes are killed, and started again 10 to 20 s later. [On one machine it rejects](site-return.md#still-missed), and we believe that the shared cores are the only cause.
 
 The first two take the 24 machines [above](#more-machines), so that the figures compare. The third takes nine.
+
+### The answers
+
+1. **No, on these hosts.** 1.5 million had 24% rejected with default settings, and 16% with a beat. 0.4.0 had 17% with a beat, so the runs don't show that the code has become slower or quicker than `e344f5f2`.
+2. **The tunnel gives first, and then any hot shard whose host withholds cores.** Our guess about the sequencer was wrong: system calls are a fifth of its time.
+3. **The return still rejects,** 0.4 to 3.9% from North's start on. But these machines also rejected with North away, so the runs neither prove nor rule out a cause in the venue.
+
+The method is [as above](#method), with a bare path written in Python. These machines were AMD Zen 4, where the earlier ones were Zen 5. In each run on the 24, some host withheld 3.6 to 5.2 of a machine's 8 cores.
+Builds were `0f307096`, and `49cea931` where marked *. Each row is one run on a new venue. `check` passed on one instrument in 400 in every run of the two tables, which was 16,000 to 53,000 actions.
+
+### 24 machines
+
+North was cut off in silence. Latencies are North's and South's together, and the limit is the worse site's. The generator's beat was 1,000 µs in the first run, and otherwise 2,000.
+
+| million/s | `beat_micros` | seconds | p50, p99 ms | limit | rejected | notes |
+| ---: | ---: | --- | --- | --- | ---: | --- |
+| 1.5 | 0 | 0 to 23 | 983, 18,219 | 107, 1,218 | 30% | The generators fell up to 13 s behind, and sent 97% of the rows. |
+| | | 23 to 48, without North | 3,457, 13,763 | 198, 821 | 18% | |
+| 1.5 * | 2,000 | 0 to 16 | 113, 8,258 | 22, 97 | 23% | The hot shard's host withheld 3.8 cores, and it took 353,000 a second. |
+| | | 16 to 20, the takeover | 297, 4,948 | 100, 149 | 22% | Acks resumed after 247 to 514 ms. The heat moved to a host that withheld 0.6. |
+| | | 20 to 26 | 145, 2,007 | 101, 158 | 4.9% | |
+| | | 26 to 32 | 143, 717 | 117, 191 | **1.6%** | The hot shard took 639,000 a second. The generators' lag was up to 126 ms at p99. |
+| 1.5, on 0.4.0 | 2,000 | 0 to 14 | 100, 3,981 | 53, 137 | 17% | The first run's machines. |
+| 3 | 2,000 | 0 to 12 | over 2,000 | 69, 227 | 26% | The same. The generators fell 10 s behind and sent 78%, so this says little of the venue. North was not cut off. |
+
+**The network.** With no beat, the bare path itself took 65 to 107 ms, where it had taken 12 with a beat on the earlier hosts. A gateway's credit is 2,048 orders for each shard, so a slow trip to the primary caps its rate though no thread is full.
+An idle engine's machine gets 10,000 segments a second, which we put down to the resting links of 18 gateways' threads. That is a quarter of what it gets at 1.5 million with a beat.
+
+**The hot shard.** At 600,000 a second on a calm host, with a beat, its sequencer was 84% busy, or 1.4 µs an action, and its matcher 79%.
+
+| share of the sequencer | what |
+| ---: | --- |
+| 35% | Admitting, with the lookups of IDs. |
+| 23% | Writing to sockets, with TLS and the kernel. |
+| 10% | Reading attempts. |
+| 20% | All system calls, which overlap the above. |
+
+It already had its thread to itself. With no system calls at all it would carry about 900,000 a second here, and 3 million needs 1.3 million. So we built neither larger messages nor another plan of threads.
+
+### What keeps an overload going
+
+Three costs grow with the backlog of cancels, which can't be shed. In the worst run, cancels waited for 55 s.
+
+| cost | share of its thread | now |
+| --- | --- | --- |
+| Every 10 ms, the Java library walked all calls whose callers had been told "unknown", and whose gateway had not yet answered. | 13 to 29% on four generators | It visits each once (`49cea931`). That was 4 to 8% in a later run, on other hosts. |
+| The hot matcher wakes one of 64 reader threads for nearly every lookup that goes to the index's files. | 22 to 33% | Open. Fewer threads would starve [a real disk](id-index.md), and the matcher can't tell that these reads come from the file cache. |
+| Every 100 ms, a gateway looks at all waiting attempts for deadlines that are out of order. | 7 to 18% | Open. Waits in the sockets put most of them out of order. |
+
+By itself, with 60,000 such calls on a simulated network, the library took 90 to 330 ms of CPU a second before the change, and 0.2 to 1.1 after, in six rounds each. We can't show a gain in rejects, since the hosts differ by more.
+A list of attempts in the order of sending would have been simpler, but every plain order would have paid for it.
+
+The second is the worst. Once the heat had left one shard, it still sequenced only 42,000 a second of its backlog, on a host that withheld 2.6 cores. Its matcher spent 15% of its time on matching.
+
+### North's return
+
+These ran on `49cea931` and [the main job's](#the-main-job) nine machines, for which we took calm ones of the 24. South's engine still lost 2.0 to 2.5 cores. North's processes were killed at 12 s of 76, and its engine began to copy about 5 s after it was started again.
+Cells give the share rejected, and then the p50 and p99 in ms.
+
+| `beat_micros` | started again at | before the kill | without North, from 14 s | from the copy to the end | the limit's p99 then, in North and South |
+| ---: | ---: | --- | --- | --- | --- |
+| 0 | 24 s | 0.6%; 28, 151 | 0.1%; 111, 222 | **2.8%**; 76, 1,188 | 394, 99 |
+| 2,000 | 24 s | 0; 46, 130 | 7.0%; 128, over 2,000 | **0.4%**, see below | |
+| 2,000 | 30 s | 0; 29, 72 | 1.0%; 120, 406 | **3.9%**; 109, 1,425 | 71, 801 |
+
+Acks resumed 209 to 433 ms after the kill. In the first two runs the shards went home 30 s after North was started. In the third, North took three over at 62 s, when it had not heard South, and their acks stopped for up to 739 ms.
+
+In the second run, 81,000 rows were rejected in the first 4 s of the copy, when the bare path's p99 rose from 61 to 219 ms. In the 44 s after that, 1,847 were, with a p99 of 132 ms, though the clients and the shards went home.
+In the third, the bare path from South's engine to North's took 95 to 150 ms at p50 from the copy on. So we believe that the copy fills the tunnel, and delays acks that share it. Pacing the copy was not tried.
+
+### Runs that we spoilt
+
+Seven more runs began to connect before every gateway listened, since gateways took over 35 s to start on the slowest hosts. Sessions then crowded on the first ones, and stayed there. One more had two start times, and one we stopped.
+
+| load | rejected |
+| --- | --- |
+| 1.5 million on 24 machines, with a beat | 17%, 21%, 31% |
+| 1 million, the same | 7.8% |
+| the return on nine, with no beat | 22%, 5.2%, 10% |
+
+The profiles above come from these runs and the first. `check` passed in six of the seven. In the run with 31%, one generator was 20 s behind, with over a million rows waiting. After its schedule had ended, 40 of its callers waited over 2 s, the first for 2,078 ms. We believe that its thread stalled, and did not trace it.
