@@ -3,6 +3,8 @@ package halyard.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -30,21 +32,18 @@ class CorePlanTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void onlyANamedLoopMovesToItsCore() throws Exception {
-        BitSet cores = ofThisThread();
+        BitSet cores = Scheduler.coresOf(Cores.THIS_THREAD);
         int first = cores.nextSetBit(0);
         cores.set(cores.length()); // For the others, even on a machine with one.
         var plan = new CorePlan(Map.of("a", first), cores);
         var moves = new FutureTask<>(() -> {
             assertThat(plan.pin("b")).isFalse();
             assertThat(plan.pin("a")).isTrue();
-            return ofThisThread();
+            assertThat(Scheduler.coresOf(Cores.THIS_THREAD).stream()).containsExactly(first);
+            return Files.readAllLines(Path.of("/proc/thread-self/status"));
         });
         new Thread(moves).start();
 
-        assertThat(moves.get().stream()).containsExactly(first);
-    }
-
-    private static BitSet ofThisThread() {
-        return Scheduler.coresOf(Cores.THIS_THREAD);
+        assertThat(moves.get()).contains("Cpus_allowed_list:\t" + first);
     }
 }

@@ -31,6 +31,7 @@ class CoresTest {
     @Test
     void leavesASmallMachineWhole() {
         for (Zone zone : Zone.values()) {
+            assertThat(zone.among(range(4, 20), 1, false)).isEqualTo(range(4, 20));
             assertThat(zone.among(range(4, 20), 1, true)).isEqualTo(range(4, 20));
         }
     }
