@@ -138,6 +138,8 @@ def main() -> int:
         record.save(log.entries, folder / "record.jsonl")  # first, so that it outlives a check that is interrupted
         print(f"The record and the logs are in {folder}", flush=True)
     passed = ended and print_verdict(*judge(log.entries))
+    if ended and arguments.no_trials:
+        print("The trials were left out, so this says nothing of rivals, order types, auctions or refused cursors.")
     if passed and not arguments.keep:
         shutil.rmtree(folder)
         print("They have been deleted, since the run passed.")

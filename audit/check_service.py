@@ -111,10 +111,18 @@ def _is_answered_by_its_lookup(evidence: Evidence, bad: Attempt) -> bool:
     return isinstance(answer.message, Reject) and _is_in_trouble(evidence, bad.sent.time, answer.time)
 
 
+def _may_go_unread(evidence: Evidence, attempt: Attempt) -> bool:
+    """The other interfaces check a request before they shed it."""
+    is_first_of_an_order = attempt.action.kind == Kind.NEW and not attempt.action.resubmission
+    return is_first_of_an_order and evidence.interface_of(attempt) in ("binary", "fix")
+
+
 def _was_shed_unread(evidence: Evidence, bad: Attempt) -> bool:
     """A socket that is behind has all its new orders shed, so the good one next to it must have been shed with it."""
+    if not _may_go_unread(evidence, bad):
+        return False
     sent = (a for a in evidence.every_attempt() if a.sent.connection == bad.sent.connection)
-    orders = [a for a in sent if a is bad or (a.action.kind == Kind.NEW and evidence.is_valid(a.action))]
+    orders = [a for a in sent if a is bad or (_may_go_unread(evidence, a) and evidence.is_valid(a.action))]
     at = orders.index(bad)
     return _was_shed(bad) and any(
         good.answer and bad.answer and _was_shed(good) and abs(good.answer.time - bad.answer.time) < _ONE_READ_S

@@ -112,9 +112,25 @@ class CheckTest(StoryTest):
         self.change("bad buy", quantity=4)
         self.assertEqual(self.broken(), {Promise.REFUSED})
 
-    def test_bad_order_is_shed_only_together_with_its_good_neighbour(self) -> None:
+    def shed_bad_order(self) -> None:
         shed = Reject(4, 10, Cause.OVERLOAD, 3)
         self.story["invalid"] = self.story["invalid"]._replace(message=shed, time=self.story["reject"].time - 0.001)
+
+    def test_only_first_attempts_at_a_binary_or_fix_port_are_shed_unread(self) -> None:
+        changes: tuple[tuple[str, dict[str, object]], ...] = (
+            ("south connects", {"interface": "websocket"}), ("bad buy", {"resubmission": True}),
+            ("bad buy", {"kind": Kind.REDUCE}), ("buy", {"resubmission": True}),
+        )
+        for name, fields in changes:
+            with self.subTest(name, **fields):
+                self.setUp()
+                self.shed_bad_order()
+                self.change("reject", cause=Cause.OVERLOAD)
+                self.change(name, **fields)
+                self.assertIn(Promise.REFUSED, self.broken())
+
+    def test_bad_order_is_shed_only_together_with_its_good_neighbour(self) -> None:
+        self.shed_bad_order()
         self.assertEqual(self.broken(), {Promise.REFUSED})
         self.change("reject", cause=Cause.OVERLOAD)
         self.assertEqual(self.broken(), set())

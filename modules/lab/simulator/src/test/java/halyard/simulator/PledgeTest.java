@@ -405,7 +405,8 @@ final class PledgeTest extends PledgeScenario {
 
         assertHalted(south);
         assertThat(south.replica().note()).startsWith("halted: south is pledged to north, which is away");
-        assertThat(west.replica().note()).isEqualTo("south is pledged to north, which is away. Its own note says whether a keeper can free it");
+        assertThat(west.replica().note())
+                .isEqualTo("south is pledged to north, which is away. Its own note says whether a keeper can free it");
         return sequence;
     }
 }
