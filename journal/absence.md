@@ -34,6 +34,18 @@ A gateway's pause counts as absence only for a close that is read within 20 ms o
 | Don't date a close back at all | A client that gave up on a frozen gateway would get its grace twice. |
 | Answer a logon only once every primary has heard of it | One shard that is away would stop all guarded logons. Heartbeats say `guarded` for each shard instead. |
 
+## A slow primary
+
+Grace periods counted at most 50 ms of the gap between two of the primary's looks, so that a freeze was no absence. The audit then ran on a machine with four times as much work as cores, where turns took 60 to 200 ms.
+The primary kept acking, but cancelled 3.5 to 7 s into a grace of 2 s.
+
+| option | verdict |
+| --- | --- |
+| Time a session that is known to have left on the loop's clock | Not built. A client that tried to come back during a freeze of the whole site would lose its orders. |
+| **Count a gap of up to 250 ms in full, but only at the next look** | Chosen. No library gives up on so short a silence, and by the next look the primary has read what came during the gap. |
+
+So a slow primary is late by a turn or two, and not by a share of the period. Longer gaps still count as freezes.
+
 ## What no design can end
 
 A client may log on at a gateway that freezes, or is cut off, before its word leaves. The primary then sees exactly what it would see had the gateway died with no such logon, and in that case it must cancel.

@@ -86,6 +86,49 @@ final class PresentSessionTest extends PlainScenario {
         assertCancelledAfter(watcher, 700);
     }
 
+    @Test
+    void timeInWhichItWasOnlySlowDoes() {
+        PlainClient client = guarded(Site.SOUTH, 3000);
+        PlainClient watcher = watcher();
+        client.close();
+
+        runSlowly(30);
+
+        assertCancelledAfter(watcher, 0);
+    }
+
+    @Test
+    void aSlowPrimaryReadsOfAReturnBeforeItCancels() {
+        PlainClient client = guarded(Site.SOUTH, 1000);
+        PlainClient watcher = watcher();
+        PlainClient returned = logOn(Site.SOUTH);
+        run(100);
+        client.close();
+        run(970);
+
+        venue.replicas.forEach(replica -> replica.loop().pause());
+        // The news is to come behind the primary's first look at the guards.
+        network.block(Site.SOUTH.ordinal(), NORTH);
+        returned.cancelOnDisconnect(1000);
+        run(210);
+        venue.replicas.forEach(replica -> replica.loop().resume());
+        run(5);
+        network.heal();
+        run(2000);
+
+        assertThat(watcher.heard).noneMatch(line -> line.endsWith("DISCONNECT"));
+    }
+
+    /** Each turn of the replicas takes 100 ms, which is too short for a takeover. */
+    private void runSlowly(int turns) {
+        for (int turn = 0; turn < turns; turn++) {
+            venue.replicas.forEach(replica -> replica.loop().pause());
+            run(98);
+            venue.replicas.forEach(replica -> replica.loop().resume());
+            run(2);
+        }
+    }
+
     private PlainClient guarded(Site site, int graceMs) {
         PlainClient client = logOnWithOrder(site);
         client.cancelOnDisconnect(graceMs);

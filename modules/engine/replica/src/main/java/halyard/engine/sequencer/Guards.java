@@ -21,6 +21,8 @@ final class Guards {
     private static final long ALLOWANCE_NS = 150_000_000;
 
     private static final long LOOK_NS = 25_000_000;
+    /** A longer gap between looks is a freeze, which is no absence. A shorter one is a slow turn, which clients wait out. */
+    private static final long SLOWEST_TURN_NS = 250_000_000;
 
     private static final class Watch {
         final int session;
@@ -48,6 +50,8 @@ final class Guards {
     private long resumedNs = Long.MIN_VALUE;
     /** After an opening nothing is timed until the gateways have named their sessions, which leaves few. */
     private boolean awaitsGateways;
+    /** Something has been dated by {@link #nextLook}. */
+    private boolean hasDatedAhead;
 
     Guards(Members members) {
         this.members = members;
@@ -108,7 +112,7 @@ final class Guards {
 
     /** Every grace period starts again once the primary takes actions. */
     void onClosed() {
-        openedNs = awakeNs + 2 * LOOK_NS; // The first look adds that much.
+        openedNs = nextLook();
         awaitsGateways = true;
         timed.clear();
     }
@@ -119,22 +123,27 @@ final class Guards {
 
     /** The sessions whose grace periods have run out. */
     List<Integer> look(long nowNs) {
-        awakeNs = awakeAt(nowNs);
-        resumedNs = nowNs - lookedNs > 2 * LOOK_NS ? nowNs : resumedNs;
+        long gapNs = nowNs - lookedNs;
+        // The news that came during a slow turn is still unread.
+        long readNs = awakeNs + Math.min(gapNs, 2 * LOOK_NS);
+        long countedNs = hasDatedAhead ? readNs : awakeAt(nowNs);
+        resumedNs = countedNs - awakeNs < gapNs ? nowNs : resumedNs;
+        awakeNs = countedNs;
         lookedNs = nowNs;
+        hasDatedAhead = false;
         for (int i = liveLeases.size() - 1; i >= 0; i--) {
-            if (awakeNs - liveLeases.get(i).renewedNs > LAPSE_NS) {
+            if (readNs - liveLeases.get(i).renewedNs > LAPSE_NS) {
                 end(liveLeases.get(i));
             }
         }
-        if (awaitsGateways && awakeNs - openedNs > LAPSE_NS) {
+        if (awaitsGateways && readNs - openedNs > LAPSE_NS) {
             awaitsGateways = false;
             watches.values().forEach(this::time);
         }
         var absent = new ArrayList<Integer>();
         for (var each = timed.iterator(); each.hasNext(); ) {
             Watch watch = each.next();
-            if (watch.dueNs > awakeNs) {
+            if (watch.dueNs > readNs) {
                 break;
             } else if (isPresent(watch.session)) {
                 each.remove();
@@ -146,7 +155,14 @@ final class Guards {
     }
 
     private long awakeAt(long nowNs) {
-        return awakeNs + Math.min(nowNs - lookedNs, 2 * LOOK_NS);
+        long gapNs = nowNs - lookedNs;
+        return awakeNs + (gapNs > SLOWEST_TURN_NS ? 2 * LOOK_NS : gapNs);
+    }
+
+    /** The latest that it can count to. */
+    private long nextLook() {
+        hasDatedAhead = true;
+        return awakeNs + 2 * LOOK_NS;
     }
 
     private void note(int session, int graceMs) {
@@ -156,7 +172,7 @@ final class Guards {
             watches.remove(session);
             timed.remove(watch);
         } else {
-            onLeft(session, awakeNs + 2 * LOOK_NS);
+            onLeft(session, nextLook());
         }
         for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
             if (member.graceMs != 0 && member.graceMs != graceMs) {
