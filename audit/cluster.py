@@ -140,7 +140,7 @@ class Cluster:
         await self.require_running()
 
     async def await_replicas(self, what: str, is_ready: Callable[[Any], object], *away: str) -> None:
-        """Those of the sites that are away are left out."""
+        """It leaves out the replicas of the sites that are away, and lets those sites and nodes be stopped."""
         deadline = asyncio.get_running_loop().time() + _WAIT_LIMIT_S
         while late := [r for r in await self.replicas() if r["site"] not in away and not is_ready(r)]:
             await self.require_running(*away)

@@ -147,9 +147,9 @@ class Faults:
             with self._span("down", site):
                 if lose_disk:
                     await self._lose_disk(site)
-            await cluster.halyard("up", f"--without={away}")
-            await cluster.await_replicas("catch up", _has_caught_up, away)
-        await asyncio.sleep(3)  # longer than a shard may go without an ack
+            start = asyncio.create_task(cluster.halyard("up", f"--without={away}"))  # It may return much later.
+            await cluster.await_replicas("catch up", _has_caught_up, away, f"{site}-engine")
+        await asyncio.gather(start, asyncio.sleep(3))  # longer than a shard may go without an ack
         await self._fault("heal")
         await cluster.halyard("up")
 

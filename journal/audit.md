@@ -113,3 +113,28 @@ Just after North died, West's four replicas still lacked 91 to 441 MB each. No h
 Seed 232255, on a busy machine, failed two checks just after all three sites had restarted. Eleven reduces waited 1.4 s and got `OVERLOAD`, and a session's orders were
 cancelled 2.1 s after the primary opened, but under 2 s after the first action that it sequenced. By reading, both have one cause: the primary took attempts while its ID index
 was still catching up with the log, and could only hold them. It now opens once the index is complete, so until then clients are told at once that there is no primary.
+
+## Two runs on a starved machine
+
+Both ran beside 100,000 actions a second, on 32 vCPUs with a load average of 115 to 165. Single turns of a node's thread took up to 3.6 s.
+Neither lost an action or showed a wrong book, history or price, and no shard went over 0.75 s without an ack. Each failed four checks.
+
+| seed | faults | the audit's actions |
+| --- | --- | ---: |
+| 349293 | `long-cut`, `empty-disk`, `stop-engine`, `empty-disk-without-site` | 121,697 |
+| 683246 | `one-way-cut`, `kill-site`, `crash-without-site` | 123,920 |
+
+| finding | times | cause, by reading |
+| --- | --- | --- |
+| A grace period of 2 s ended after as much as 7 s, on a primary that went on matching. | 6 and 11 deadlines | `Guards` counted at most 50 ms of each gap between two looks. In the case that was traced, the sequencer's turns took 60 to 200 ms. |
+| A cancel got `OVERLOAD` after about 1.5 s. Once, two later orders of another session were acked meanwhile. | 27 and 1 | Its core had no credit for cancels all that time. New orders have credit of their own. |
+| A reduce got `OVERLOAD` within 0.7 s. | 1 and 3 | Not found. |
+| An answer took over 2 s from its sending, and up to 4.3 s. | 86 and 238 | Most were on three FIX connections. The one that was traced was still getting repeats for the requests that the gateway had asked for again at its logon. The manual counts from the reading, which a client can't see. |
+| A malformed FIX order got `IN_DOUBT`. | 0 and 3 | FIX looks up the ID of a bad request, and that ran out of time. The check allows only a reject there, and was left so. |
+| A good FIX reduce was called an ambiguous chain, and touched no order. | 0 and 1 | Not found. Its logon had taken 1.3 s, and the manual allows this after a logon without shard 0. |
+| A FIX order with a foreign account got `OVERLOAD`. | 1 and 0 | The check was wrong. The order was shed unread, in the same 3 ms as 14 good requests of its socket. |
+
+In these runs the audit learned that an engine had caught up only once `up` had returned, which was 12 to 24 s after acks had resumed. It now polls meanwhile.
+
+A third run, seed 177452, had `old-disk-without-site` and `resume` beside 40,000 actions a second, and was stopped during the trials of cursors. Its 57,340 actions failed two checks, both during `resume`.
+Eleven answers took over 2 s, among them one of 2.27 s. And a WebSocket's cancel was called an ambiguous chain, again probably after a logon without shard 0. The audit's clients don't yet give the first ID on such a connection.
