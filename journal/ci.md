@@ -47,3 +47,14 @@ The test opens 1,024 sessions in one pipeline, and sent a replace and a cancel r
 If it had taken 1.5 s to get there, it also closed the connection, as [the limits](../docs/sessions.md#reject-causes) say, and the cancel had no answer. On a busy machine the test took 1 s.
 
 With `-Xint` it failed so in three runs of three. It now sends the two after it has read the other answers, and passed three of three. It also checks that the reject is for want of a session, since a shed replace had the same status.
+
+## Four mutants that had come to survive
+
+CI only checks that each mutant still applies. A run of them found four whose named tests passed without the rule.
+
+| mutant | why its test missed it | now |
+| --- | --- | --- |
+| `aReplayReadsItsNewReadersTopics` | The first replay was over before the second session's logon was. | The replica holds a page back meanwhile. |
+| `aSequencedIdIsNeverRejected` | The core looked up every twin, so it rejected none. | 600 cancels share one ID. |
+| `aSilenceIsDatedBackOnlyByALaterPause` | Not traced. | `AwakeClockTest` |
+| `aPrimarysPauseIsNoAbsence` | Not traced. | `GuardsTest` |

@@ -54,7 +54,11 @@ class ExcerptsTest {
         first.logOn(TestVenue.KEY, 1, START);
         assertThat(venue.world.runUntil(() -> local.pagesRead > 0, 100 * TestVenue.MS))
                 .isTrue();
+        // Or the replay would be over before the second logon is.
+        local.holdsPages = true;
         second.logOn(TestVenue.KEY, 2, between);
+        venue.run(150);
+        local.holdsPages = false;
         venue.run(1000);
 
         List<Long> all = LongStream.rangeClosed(1, REPORTS).boxed().toList();

@@ -134,6 +134,9 @@ final class ScriptedReplica implements Duty {
     /** Otherwise it sends more than is asked for, as a replica may. */
     boolean cutsExcerpts;
 
+    /** It reads pages of history, and sends them only once this is off again. */
+    boolean holdsPages;
+
     int pagesRead;
     int pings;
     int linksClosed;
@@ -153,6 +156,7 @@ final class ScriptedReplica implements Duty {
     private final MessageHeaderEncoder out = new MessageHeaderEncoder();
     private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
     private Phase phase = Phase.BACKUP;
+    private final List<Runnable> unsentPages = new ArrayList<>();
     private int epoch;
     private boolean handedOver;
     private int matchedLength;
@@ -201,8 +205,16 @@ final class ScriptedReplica implements Duty {
         return peers.stream().anyMatch(peer -> peer.following >= 0);
     }
 
+    private void sendPages() {
+        if (!holdsPages) {
+            unsentPages.forEach(Runnable::run);
+            unsentPages.clear();
+        }
+    }
+
     @Override
     public long work(long nowNs) {
+        sendPages();
         if (!stalled) {
             matchedLength = shard.length;
             matchedPosition = shard.position;
@@ -495,12 +507,14 @@ final class ScriptedReplica implements Duty {
             int first = read.historyOffset() >= 0 ? (int) read.historyOffset() : shard.offsetOf(read.position() - 2);
             int end = shard.endOfPage(first, PAGE_BYTES, matchedLength);
             DirectBuffer blocks = blocksFor(wanted, first, end);
-            send(frame -> new HistoryPageEncoder()
+            long request = read.request();
+            unsentPages.add(() -> send(frame -> new HistoryPageEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
-                    .request(read.request())
+                    .request(request)
                     .historyOffset(first)
                     .putBlocks(blocks, 0, blocks.capacity())
-                    .limit());
+                    .limit()));
+            sendPages();
         }
 
         private void sendRecords(long request, ByteReader asked, Function<ByteReader, SessionRecord> answer) {

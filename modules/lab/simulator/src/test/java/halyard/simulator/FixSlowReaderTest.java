@@ -20,7 +20,7 @@ final class FixSlowReaderTest extends FixScenario {
     /** The replay brings the cancels' acks behind a refusal, which waits for its order's state. */
     @Test
     void nothingThatWasSequencedIsRejected() {
-        List<String> messages = cancelBehindAReplay(1);
+        List<String> messages = cancelBehindAReplay(ORDERS, 1);
 
         assertThat(messages).noneMatch(message -> message.contains("|35=j|"));
         assertThat(messages).filteredOn(message -> message.contains("|150=4|")).hasSize(ORDERS);
@@ -29,13 +29,22 @@ final class FixSlowReaderTest extends FixScenario {
     /** The report answers only one of them, and nothing says which of them was sequenced. */
     @Test
     void ofTwoWithOneIdTheOtherIsAtWorstInDoubt() {
-        assertThat(cancelBehindAReplay(2))
+        assertThat(cancelBehindAReplay(2 * ORDERS, 2))
                 .filteredOn(message -> message.contains("|35=j|"))
                 .isNotEmpty()
                 .allMatch(message -> message.contains("=IN_DOUBT|"));
     }
 
-    private List<String> cancelBehindAReplay(int copies) {
+    /** The core refuses to look up so many attempts at one action at once. */
+    @Test
+    void andSoAreManyWithOneId() {
+        assertThat(cancelBehindAReplay(2 * ORDERS, 2 * ORDERS))
+                .filteredOn(message -> message.contains("|35=j|"))
+                .isNotEmpty()
+                .allMatch(message -> message.contains("=IN_DOUBT|"));
+    }
+
+    private List<String> cancelBehindAReplay(int cancels, int copies) {
         logOnByFix(Site.SOUTH, 2).sendFix(2, "D", "11=gone" + TERMS + "|59=3");
         TextCaller earlier = logOnByFix(Site.NORTH, 1);
         for (int i = 0; i < ORDERS; i++) {
@@ -46,7 +55,7 @@ final class FixSlowReaderTest extends FixScenario {
         TextCaller client = logOnAndStopReading();
 
         client.sendFix(1, "F", "11=late|41=gone|1=1|55=I1|54=1");
-        for (int i = 0; i < copies * ORDERS; i++) {
+        for (int i = 0; i < cancels; i++) {
             client.sendFix(1, "F", "11=c%d|41=o%<d|1=1|55=I1|54=1".formatted(i / copies));
             run(1);
         }
