@@ -27,6 +27,21 @@ After that, the p90 at the 50th ms was 2.9 against 2.7.
 
 It applies only where the whole venue shares a machine. A deployed node has a tenth as many idle loops beside it, and an operator can still [pin its threads](../docs/deployment.md).
 
+### On a host that withholds cores
+
+The same on an EPYC whose host withheld 1.0 to 1.5 cores, with a new plan each second. Cells are the medians of the slices' p50s and p99s, in ms.
+
+| plan | 400,000/s | 1 million/s |
+| --- | --- | --- |
+| **as chosen** | 3.17, 6.0 | 4.53, 10.2 |
+| a third for each near site, and the generator on those two | 3.20, 7.0 | 4.24, 11.2 |
+| a core each for the threads that poll | 3.16, 6.1 | 4.45, 11.2 |
+| and matchers and the generator off those cores | 3.21, 6.2 | 4.94, 13.1 |
+| a core each for those too | 3.45, 6.1 | 5.01, 47 |
+
+We had expected pinning to win here, and it didn't. At the peak, all of an ack's threads together waited for only 0.1 cores, a tenth of what the host withheld.
+With North dead, letting West's sequencers off the last third changed nothing either: the p99 was 74.2 ms both ways, of which 70 are the link.
+
 ## Polling
 
 Before that change, in one sliced run of 21 s at 400,000/s:

@@ -25,24 +25,34 @@ A throwaway build logged the caller of every 256th reject. Up to 6 cores were st
 
 | rows | cause | now |
 | ---: | --- | --- |
-| 6,900 | North's four warm-ups took 13 to 15 cores of the one machine, and South's threads waited as long as they ran. | A local node warms up on its own site's cores, but [that is not enough](#still-missed). |
+| 6,900 | North's four warm-ups took 13 to 15 cores of the one machine, and South's threads waited as long as they ran. | A local node warms up on its own site's cores, but [that is not enough](#sites-that-share-cores). |
 | 23,400 | On that full machine, South's matchers took 185 ms over the turn in which North's gateways first followed them. It was little work: 50 ms of CPU over four matchers, in another run. | The same. |
 | 3,700 | The library dropped its connection to go home. It rejected calls until the next logon, and those that passed an order in doubt. | It drains first; see below. |
 
 In a second run, with no steal and the library changed, the return rejected 97 rows. A shard had gone home to an engine that was still warming up. Such an engine now says so in its status, and the 4.8 s count from the warm-up's end.
 It still takes over when it must.
 
-### Still missed
+### Sites that share cores
 
-On another 32-vCPU machine, where the p99 with two sites was already 90 to 120 ms, the return still rejects, and more than before. These runs have all of the release's other changes too, such as shared matcher threads and the new warm-up.
+On a slower 32-vCPU machine the return still rejected 123,000 rows with `e344f5f2`, and 157,000 to 237,000 with the changes above. There North's start fills its third of the cores, with 40 more threads waiting.
+South's sequencers then waited for a core 40% of the time, although four to seven cores were idle. In one trace a sequencer got 2 ms in every 25 for 200 ms, and Linux didn't move it.
 
-| | `OVERLOAD` rejects | most cores stolen | ack gap at the kill, ms |
-| --- | ---: | ---: | ---: |
-| `e344f5f2`, one run | 123,000 | 5.2 | 193 |
-| with these changes, three runs | 157,000; 190,000; 237,000 | 2.6; 0.7; 9.6 | 211; 221; 211 |
+Each figure is the `OVERLOAD` rejects of one run, with the cores that the host withheld in brackets. North was killed 2 or 3 s into the spike, and started 3 to 5 s later.
 
-The rejects begin 5 s after North is started, before its gateways serve, and no shard went home within the load. In two runs, shards whose primary lived also went 213 to 303 ms without an ack. The logs were not kept.
-We suspect North's start on the shared cores, but neither that nor any one change has been ruled out.
+| plan | this machine | another, alternately |
+| --- | --- | --- |
+| A site warms up on its own third, and all else runs anywhere | 132,000 (0.1 to 5) | 1,614,000 (9.3); 683,000 (3.7); 32,000 (0) |
+| North and South also never use each other's third (`c49ed79f`) | 29,000 (0.9) | 15,000 (0.1); 547,000 (7.8); 15,000 (0) |
+| From outside: all of North on nine cores, and nobody else there | 0 (0.1 to 5.3) | |
+| **While a site comes back, each keeps to its own third** (`ReturnWatch`) | 0 (0.1 to 1.1) | |
+
+The second plan's rejects came when North's feed node asked South for its replay. That filled the last third, where one of South's sequencers happened to be.
+We first took its turns of 150 ms for work that the replay caused, but the profile showed a thread that wasn't running.
+
+**Why not always?** In slices of one run, strict thirds raised the median of the slices' p99s from 6.0 to 7.0 ms at the peak, and from 10.2 to 11.2 at 1 million a second. A core for each busy thread [gained nothing](idle-loops.md#on-a-host-that-withholds-cores).
+So `up` writes a file when it starts a site beside running ones, and the nodes keep apart for 40 s. The price is that North catches up more slowly, so acks wait for West some 10 s longer.
+
+This mends the local cluster only. [On separate machines](time-on-separate-machines.md#norths-return) the return also rejected, on hosts that rejected without it too.
 
 ### Going home
 

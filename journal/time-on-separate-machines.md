@@ -174,7 +174,7 @@ The gateway, the sequencer's turns and the matchers' threads have changed since.
 
 1. With default settings and 35% on one instrument, does the venue carry 1.5 million actions a second with no reject, and then 3 million, with North lost in the middle?
 2. What gives first? We expect the hot shard's sequencer, and that much of its time is the network's cost for each packet.
-3. When the sites share no cores, does North's return at the peak cause any reject, and what is the p99 through it? Its processes are killed, and started again 10 to 20 s later. [On one machine it rejects](site-return.md#still-missed), and we believe that the shared cores are the only cause.
+3. When the sites share no cores, does North's return at the peak cause any reject, and what is the p99 through it? Its processes are killed, and started again 10 to 20 s later. [On one machine it rejects](site-return.md#sites-that-share-cores), and we believe that the shared cores are the only cause.
 
 The first two take the 24 machines [above](#more-machines), so that the figures compare. The third takes nine.
 
