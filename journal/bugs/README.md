@@ -528,6 +528,7 @@ Seven families outlived every patch, and ended only when their design was replac
 ## Feeds and streams
 
 - [A large burst cost a steady viewer the trades that followed it](burst-costs-steady-viewer-trades.md) †
+- [A steady viewer of many instruments lost trades after a catch-up](steady-viewer-of-many-loses-trades.md) †
 - [A feed "from now" had actions that were acked before it](feed-from-now-starts-early.md)
 - [A new stream held the book back for a whole interval](first-depth-waits-a-whole-interval.md)
 - [A chained feed node waited for ever on a node that reached no engine](follower-waits-for-cut-off-feed-node.md)

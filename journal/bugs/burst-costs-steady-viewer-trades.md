@@ -10,4 +10,6 @@
 
 **Cost.** A reference for each trade that waits, for each such viewer. An instrument that keeps above 50,000 trades a second still ends in a gap.
 
+**Since then.** [The tape holds them itself](steady-viewer-of-many-loses-trades.md), in place of this collecting.
+
 **Test.** `BurstTest`.

@@ -189,14 +189,12 @@ public final class ShardTrades {
         freshCount = own().mapToLong(entry -> entry.getValue().freshCount()).sum();
     }
 
-    /** The oldest go first, since steady viewers have had those. */
+    /** The oldest go first, held or not, so that a viewer who is far behind costs no other its trades. */
     private void makeRoom() {
-        long wanted = limits.freshTrades() * 3 / 4;
-        for (int round = 0; round < InstrumentTrades.FRESH_ROUNDS && freshCount > wanted; round++) {
-            trim();
-        }
-        if (freshCount > wanted) {
-            trimEach(trades -> trades.trimThrough(Long.MAX_VALUE));
+        for (long span = seen; span > 0 && freshCount > limits.freshTrades() * 3 / 4; ) {
+            span = span * 3 / 4;
+            long through = seen - span;
+            trimEach(trades -> trades.trimWhile(entry -> entry.position <= through));
         }
     }
 

@@ -59,8 +59,25 @@ public record TradeSummary(
 
     /** What came after a sequence number, as far back as that is still held. Only after 0 can it begin inside one. */
     public Stretch after(long sequence) {
-        List<TapeEntry> held =
-                newestFirst().takeWhile(entry -> entry.sequence > sequence).toList();
+        return stretchAfter(
+                sequence,
+                newestFirst().takeWhile(entry -> entry.sequence > sequence).toList());
+    }
+
+    /** What a new stream begins with: the latest that are always kept, and all that are not yet stale. */
+    public Stretch opening(long staleThrough) {
+        var held = new ArrayList<TapeEntry>();
+        int netTrades = 0;
+        for (TapeEntry entry = newest;
+                entry != null && (netTrades < TRADES_KEPT || entry.sequence > staleThrough);
+                entry = entry.older) {
+            held.add(entry);
+            netTrades += entry.netTrades();
+        }
+        return stretchAfter(0, held);
+    }
+
+    private Stretch stretchAfter(long sequence, List<TapeEntry> held) {
         long first = 1 + (held.isEmpty() ? sequence : Math.max(sequence, held.get(held.size() - 1).olderSequence));
         if (sequence == 0 && !held.isEmpty()) {
             return stretchFrom(Math.min(first, held.get(held.size() - 1).sequence), held);

@@ -36,8 +36,6 @@ final class InstrumentView {
     private final @Nullable Object[] contents = new Object[CHANNELS];
 
     private @Nullable TradeMessages burst;
-    /** A burst may take longer to send than the tape holds the trades that follow it. */
-    private @Nullable TradeMessages behindBurst;
 
     InstrumentView(FeedHub hub, Instrument instrument, Watch watch) {
         unopened.addAll(watch.channels());
@@ -73,12 +71,15 @@ final class InstrumentView {
     }
 
     boolean isAmidBurst() {
-        return burst != null || behindBurst != null;
+        return burst != null;
     }
 
-    /** They are then sent only if the tape still has them. */
-    void dropTradesBehindBurst() {
-        behindBurst = null;
+    /** Has the tape hold the trades that it has yet to take. Once it is out of the tape's budget, it may keep no older ones either. */
+    void keepPlace() {
+        long taken = sequences[Channel.TRADES.ordinal()];
+        if (taken >= 0 && !trades.holdAfter(taken)) {
+            burst = null;
+        }
     }
 
     void close() {
@@ -116,37 +117,22 @@ final class InstrumentView {
     }
 
     private byte @Nullable [] nextTrades(TradeSummary summary) {
-        if (isAmidBurst()) {
-            holdBehindBurst(summary, sequences[Channel.TRADES.ordinal()]);
-        }
-        TradeMessages messages = burst != null ? burst : takeTradesBehindBurst();
+        TradeMessages messages = burst;
         if (messages == null) {
             long first = advance(Channel.TRADES, summary.sequence(), null);
             if (first == 0) {
                 return null;
             }
-            messages = new TradeMessages(instrument, summary, first);
+            messages = new TradeMessages(
+                    instrument,
+                    summary,
+                    unopened.contains(Channel.TRADES)
+                            ? summary.opening(trades.staleThrough())
+                            : summary.after(first - 1));
         }
         byte[] message = messages.next();
         burst = messages.hasNext() ? messages : null;
         return message;
-    }
-
-    private void holdBehindBurst(TradeSummary summary, long burstEnd) {
-        if (behindBurst != null) {
-            behindBurst.extendTo(summary, hub.trades.limits.freshTrades());
-        } else if (summary.sequence() > burstEnd) {
-            behindBurst = new TradeMessages(instrument, summary, burstEnd + 1);
-        }
-    }
-
-    private @Nullable TradeMessages takeTradesBehindBurst() {
-        TradeMessages taken = behindBurst;
-        behindBurst = null;
-        if (taken != null) {
-            advance(Channel.TRADES, taken.sequence(), null);
-        }
-        return taken;
     }
 
     private byte @Nullable [] nextOfTrades(Channel channel, TradeSummary summary) {

@@ -11,8 +11,6 @@ import java.util.function.BooleanSupplier;
 public final class Viewer {
     private static final int MAX_BACKLOG = 16 << 10;
     private static final int HEARTBEAT_TICKS = 10;
-    /** As long as the tape may hold a trade. After that, a viewer that doesn't read has no more held for it. */
-    private static final int STALLED_AFTER_TICKS = 30;
 
     private static final List<Channel> ONLY_TRADES = List.of(Channel.TRADES);
 
@@ -33,7 +31,6 @@ public final class Viewer {
     private final InstrumentView[] views;
     private long dueTick;
     private long heartbeatTick;
-    private long servedTick;
     private int nextView;
     /** How many, from the next on, have yet to take this interval's turn. */
     private int dueViews;
@@ -70,13 +67,21 @@ public final class Viewer {
 
     /** Returns how many messages it sent. */
     int serve(long tick, BitSet currentShards) {
-        if (output.backlog() > MAX_BACKLOG) {
-            if (tick - servedTick > STALLED_AFTER_TICKS) {
-                Arrays.stream(views).forEach(InstrumentView::dropTradesBehindBurst);
+        int sent = isBackedUp() ? 0 : sendDue(tick, currentShards);
+        boolean isBehind = isBackedUp();
+        for (InstrumentView view : views) {
+            if (isBehind || view.isAmidBurst()) {
+                view.keepPlace();
             }
-            return 0;
         }
-        servedTick = tick;
+        return sent;
+    }
+
+    private boolean isBackedUp() {
+        return output.backlog() > MAX_BACKLOG;
+    }
+
+    private int sendDue(long tick, BitSet currentShards) {
         int sent = sendNews(tick);
         if (tick >= heartbeatTick) {
             heartbeatTick = tick + HEARTBEAT_TICKS;
@@ -93,7 +98,7 @@ public final class Viewer {
             dueViews = views.length;
         }
         int sent = 0;
-        for (int left = views.length; left > 0 && (sent == 0 || output.backlog() <= MAX_BACKLOG); left--) {
+        for (int left = views.length; left > 0 && (sent == 0 || !isBackedUp()); left--) {
             InstrumentView view = views[nextView];
             nextView = (nextView + 1) % views.length;
             if (dueViews > 0) {

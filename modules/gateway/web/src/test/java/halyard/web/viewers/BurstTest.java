@@ -8,6 +8,7 @@ import halyard.gateway.feed.FeedHub;
 import halyard.gateway.feed.FeedSettings;
 import halyard.gateway.reports.UpdateBuilder;
 import halyard.gateway.trades.ShardTrades;
+import halyard.gateway.trades.TradeSummary;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
@@ -15,7 +16,9 @@ import halyard.web.net.Closing;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BurstTest implements Viewer.Output {
@@ -57,12 +60,75 @@ class BurstTest implements Viewer.Output {
             trade(10);
             trades.advance(sequence, 0, 1);
             viewer.serve(tick, new BitSet());
-            if (tick % TICKS_A_SECOND == 0) {
-                trades.trim();
-            }
+            trimAt(tick);
         }
 
         assertThat(heard).hasSameSizeAs(made).isEqualTo(made);
+    }
+
+    @Test
+    void aSteadyViewerOfManyInstrumentsGetsTheirBurstHoweverLongItTakes() {
+        var reader = new Reader(20);
+        reader.read(0);
+        for (int instrument = 1; instrument <= 20; instrument++) {
+            trade(instrument, 1000);
+        }
+
+        for (int tick = 1; tick <= 20 * TICKS_A_SECOND; tick++) {
+            trade(1 + tick % 20, tick < 100 ? 10 : 0);
+            reader.read(20_000);
+            trimAt(tick);
+        }
+
+        assertThat(reader.heard.size()).isEqualTo(made.size());
+        assertThat(Set.copyOf(reader.heard)).isEqualTo(Set.copyOf(made));
+        assertThat(held()).isEqualTo(TradeSummary.TRADES_KEPT);
+    }
+
+    @Test
+    void aStalledViewerKeepsToTheBudgetAndCostsASlowOneNothing() {
+        var stalled = new Reader(1);
+        var slow = new Reader(1);
+        int budget = (int) hub.trades.limits.freshTrades();
+
+        for (int tick = 0; tick < 300; tick++) {
+            trade(tick < 250 ? budget / 200 : 0);
+            stalled.read(0);
+            slow.read(tick % 60 < 20 || tick > 250 ? Integer.MAX_VALUE : 0);
+            trimAt(tick);
+        }
+
+        assertThat(slow.heard.size()).isEqualTo(made.size());
+        assertThat(held()).isBetween(budget / 2, budget + TradeSummary.TRADES_KEPT);
+    }
+
+    @Test
+    void aViewerThatFallsOutOfTheBudgetLetsGoOfItsBurst() {
+        var stalled = new Reader(1);
+        trade(20_000);
+        stalled.read(0);
+
+        trade((int) hub.trades.limits.freshTrades() + 1000);
+        stalled.read(0);
+        stalled.read(Integer.MAX_VALUE);
+
+        assertThat(stalled.heard.size()).isEqualTo(5000);
+    }
+
+    @Test
+    void aNewViewerIsSparedWhatIsHeldForAnother() {
+        var stalled = new Reader(1);
+        for (int tick = 0; tick <= 6 * TICKS_A_SECOND; tick++) {
+            trade(tick < 3 * TICKS_A_SECOND ? 200 : 0);
+            stalled.read(0);
+            trimAt(tick);
+        }
+        var late = new Reader(1);
+
+        late.read(0);
+
+        assertThat(held()).isEqualTo(made.size() - 200);
+        assertThat(late.heard).isEqualTo(made.subList(made.size() - TradeSummary.TRADES_KEPT, made.size()));
     }
 
     @Test
@@ -95,19 +161,31 @@ class BurstTest implements Viewer.Output {
         for (int tick = 0; tick < ticks; tick++) {
             trade(tradesATick);
             viewer.serve(tick, new BitSet());
-            if (tick % TICKS_A_SECOND == 0) {
-                trades.trim();
-            }
+            trimAt(tick);
         }
     }
 
+    private void trimAt(int tick) {
+        if (tick % TICKS_A_SECOND == 0) {
+            trades.trim();
+        }
+    }
+
+    private int held() {
+        return hub.trades.of(1).summary().after(0).entries().size();
+    }
+
     private void trade(int fills) {
+        trade(1, fills);
+    }
+
+    private void trade(int instrument, int fills) {
         var builder = new UpdateBuilder();
         sequence++;
         for (int fill = 0; fill < fills; fill++) {
             builder.trade(1, Side.SELL, 10, 1);
-            trades.onUpdate(builder.finish(sequence, 1, 0, 1, sequence, fill == fills - 1));
-            made.add("1-" + sequence + "-" + fill);
+            trades.onUpdate(builder.finish(sequence, 1, 0, instrument, sequence, fill == fills - 1));
+            made.add(instrument + "-" + sequence + "-" + fill);
         }
     }
 
@@ -126,5 +204,42 @@ class BurstTest implements Viewer.Output {
     @Override
     public void close(Closing cause, String reason) {
         throw new AssertionError(reason);
+    }
+
+    /** A viewer of the first instruments' trades, whose connection takes only what it reads. */
+    private final class Reader implements Viewer.Output {
+        final List<String> heard = new ArrayList<>();
+        private final Viewer viewer;
+        private int backlog;
+        private long tick;
+
+        Reader(int instruments) {
+            List<Instrument> watched = IntStream.rangeClosed(1, instruments)
+                    .mapToObj(id -> new Instrument(id, "I" + id, Step.ONE, Step.ONE))
+                    .toList();
+            viewer = new Viewer(hub, new Watch(watched, List.of(Channel.TRADES), 1, 1), this, () -> true, 0);
+        }
+
+        /** Then it has a tick's turn. */
+        void read(int bytes) {
+            backlog = Math.max(0, backlog - bytes);
+            viewer.serve(tick++, new BitSet());
+        }
+
+        @Override
+        public void send(byte[] json) {
+            backlog += json.length;
+            TRADE_ID.matcher(new String(json, UTF_8)).results().forEach(id -> heard.add(id.group(1)));
+        }
+
+        @Override
+        public int backlog() {
+            return backlog;
+        }
+
+        @Override
+        public void close(Closing cause, String reason) {
+            throw new AssertionError(reason);
+        }
     }
 }
