@@ -166,13 +166,13 @@ class OperatorCommandsTest {
     void aKeyIsRevokedThoughTheFileCannotBeEdited() throws IOException {
         String digest = VenueFile.read(venueFile())
                 .firms()
-                .get(5)
+                .get(4)
                 .keys()
                 .getOrDefault(KeyRole.TRADING, List.of())
                 .get(0);
         Path noRoomForADraft = copyOfVenueFile("v".repeat(255), text -> text);
 
-        assertThat(run("key revoke firm-6 " + digest, noRoomForADraft).status()).isNotZero();
+        assertThat(run("key revoke firm-5 " + digest, noRoomForADraft).status()).isNotZero();
 
         assertThat(new VenueOperator(VenueFile.read(venueFile()))
                         .directory()
