@@ -101,14 +101,15 @@ def _is_in_trouble(evidence: Evidence, start: float, end: float) -> bool:
 
 
 def _is_answered_by_its_lookup(evidence: Evidence, bad: Attempt) -> bool:
-    """FIX looks up the ID of a bad request for the firm's own account. That may find a good one's order, or fail."""
+    """FIX looks up the ID of a bad request for the firm's own account. That may find an order, fail or time out."""
     is_own = evidence.scope.first_account <= bad.action.account <= evidence.scope.last_account
     if not (answer := bad.answer) or not is_own or evidence.interface_of(bad) != "fix":
         return False
     if isinstance(answer.message, FixReport):
         namesakes = evidence.attempts[key_of(bad.action)]
         return any(evidence.is_valid(a.action) and not a.refused and a.sent.time < answer.time for a in namesakes)
-    return isinstance(answer.message, Reject) and _is_in_trouble(evidence, bad.sent.time, answer.time)
+    is_overdue = isinstance(answer.message, Unknown) and answer.time - bad.sent.time >= _LIFE_S
+    return (is_overdue or isinstance(answer.message, Reject)) and _is_in_trouble(evidence, bad.sent.time, answer.time)
 
 
 def _may_go_unread(evidence: Evidence, attempt: Attempt) -> bool:

@@ -3,7 +3,7 @@
 from audit.evidence import Promise
 from audit.fix import Fix, frame, report_in, take_frames
 from audit.record import Connected, Disconnected, Entry, Execution, FixReport, LoggedOn, Span
-from audit.wire import Cause, Kind, Logon, Outcome, Reject
+from audit.wire import Cause, Kind, Logon, Outcome, Reject, Unknown
 
 from .story import BUY
 from .test_checks import StoryTest
@@ -62,6 +62,21 @@ class FixTest(StoryTest):
         self.assertEqual(self.broken(), {Promise.REFUSED})
         self.add(6, Span("fault", "kill-site", 5.05))
         self.assertEqual(self.broken(), set())
+
+    def test_bad_request_is_in_doubt_only_in_trouble(self) -> None:
+        self.told(9, _NEW, _TRADE)
+        self.add(5, BUY._replace(request=50, quantity=0, client_id="c"), 9)
+        self.add(6.5, Unknown(50), 9)
+        self.assertEqual(self.broken(), {Promise.REFUSED})
+        self.add(7, Span("fault", "kill-site", 5.05))
+        self.assertEqual(self.broken(), set())
+
+    def test_and_only_once_its_lookup_has_had_its_time(self) -> None:
+        self.told(9, _NEW, _TRADE)
+        self.add(5, BUY._replace(request=50, quantity=0, client_id="c"), 9)
+        self.add(5.9, Unknown(50), 9)
+        self.add(7, Span("fault", "kill-site", 5.05))
+        self.assertEqual(self.broken(), {Promise.REFUSED})
 
     def test_another_firms_account_needs_no_lookup(self) -> None:
         self.told(9, _NEW, _TRADE, BUY._replace(request=50, account=1), Reject(50, 10, Cause.NO_PRIMARY, 3))
