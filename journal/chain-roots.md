@@ -56,7 +56,7 @@ Its gateway now notes each shard's position as it answers the logon (`session/Lo
 
 If it hadn't, the venue sees the same as in the second row, so only a further word of the client's can decide. The answer asks for the first ID.
 
-We also meant to drop links for requests with a wrong symbol. A gateway that has yet to hear of a listing rejects those retryably, so they stayed. They first counted under any account, and the audit met one that stood in for another account's ID. They now keep their account, if that was right.
+We also meant to drop links for requests with a wrong symbol. A gateway that has yet to hear of a listing rejects those retryably, so they stayed. They first counted under any account, and the audit met one that stood in for another account's ID. They now keep their account, if that was right, and [count for other instruments only once the symbol is denied](bugs/unheard-symbol-links-everywhere.md).
 
 FIX answers a failed ID of an earlier connection with an OrderCancelReject for an unknown order, as FIX 4.4 prescribes. For a replace or a second cancel, its text said "the order is finished, or was never made". Each now says that the order may still be open.
 

@@ -115,6 +115,37 @@ class ChainRootsTest {
     }
 
     @Test
+    void oneWithAnUnheardSymbolCountsForThatAloneUntilItsIdIsUsedThere() {
+        int instrument = order("b").instrument;
+        reject(on(-instrument, replace("b", "a")));
+        reject(on(-instrument - 1, replace("b", "z")));
+        reject(on(-instrument - 1, replace("c", "z")));
+
+        assertThat(ask("b").root).hasToString("a");
+        assertThat(ask("c").hasRoot()).isFalse();
+
+        chains.note(order("b"), null);
+        assertThat(ask("b").hasRoot()).isFalse();
+    }
+
+    @Test
+    void itsDenialMakesItCountForAllUnlessItsIdHasBeenUsedSince() {
+        Action kept = on(-99, replace("b", "a"));
+        Action reused = on(-99, replace("c", "a"));
+        chains.note(kept, null);
+        chains.note(reused, null);
+        chains.note(order("c"), null);
+        chains.note(order("a"), null);
+
+        chains.onDenied(kept, kept.account);
+        chains.onDenied(reused, reused.account);
+
+        assertThat(ask("b").root).hasToString("a");
+        assertThat(ask("b").rootIsReused).isTrue();
+        assertThat(ask("c").hasRoot()).isFalse();
+    }
+
+    @Test
     void aRequestThatNamesItselfBeginsNoChain() {
         chains.note(replace("self", "self"), null);
 
@@ -190,9 +221,15 @@ class ChainRootsTest {
                 () -> generation,
                 () -> LogonPositions.NONE,
                 instrument -> 0,
+                instrument -> -instrument,
                 () -> isSharer,
                 budget,
                 new SplittableRandom(firm));
+    }
+
+    private void reject(Action unheard) {
+        chains.note(unheard, null);
+        chains.onNotDenied(unheard);
     }
 
     private Naming ask(String id) {
@@ -208,6 +245,11 @@ class ChainRootsTest {
     private static Action inNoScope(Action action) {
         action.account = ChainRoots.ANY_SCOPE;
         action.instrument = ChainRoots.ANY_SCOPE;
+        return action;
+    }
+
+    private static Action on(int instrument, Action action) {
+        action.instrument = instrument;
         return action;
     }
 

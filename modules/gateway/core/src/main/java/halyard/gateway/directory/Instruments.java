@@ -3,6 +3,7 @@ package halyard.gateway.directory;
 import halyard.orders.Definitions;
 import halyard.orders.Setting;
 import halyard.venue.Instrument;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,19 @@ public final class Instruments {
     /** In any letter case. */
     public @Nullable Instrument bySymbol(String symbol) {
         return bySymbol.get(folded(symbol));
+    }
+
+    /** A negative number that stands for a symbol, whether or not this core has heard of it. */
+    public static int unheardId(String symbol) {
+        var checksum = new CRC32C();
+        checksum.update(folded(symbol).getBytes(StandardCharsets.UTF_8));
+        return (int) checksum.getValue() | Integer.MIN_VALUE;
+    }
+
+    /** The same for an instrument's symbol. An ID that isn't listed stands for itself. */
+    public int unheardIdOf(int id) {
+        Instrument instrument = byId.get(id);
+        return instrument == null ? id : unheardId(instrument.symbol());
     }
 
     /** By rising ID. */

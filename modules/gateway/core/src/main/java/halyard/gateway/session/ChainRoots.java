@@ -1,6 +1,7 @@
 package halyard.gateway.session;
 
 import halyard.gateway.base.FairBudget;
+import halyard.gateway.directory.Instruments;
 import halyard.gateway.orders.Name;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -72,6 +74,9 @@ public final class ChainRoots {
     /** Of an instrument's shard. */
     private final IntToLongFunction knownPosition;
 
+    /** The scope that an instrument's symbol had until the gateway heard of it. */
+    private final IntUnaryOperator unheardScope;
+
     private final BooleanSupplier sendsAsSharer;
     private final FairBudget budget;
     private final long seed;
@@ -82,11 +87,17 @@ public final class ChainRoots {
     private final Map<Name, Link> links = new LinkedHashMap<>();
 
     private final Map<Name, Uses> usesOfRoots = new HashMap<>();
+    /** The links in an unheard scope that are their ID's latest use, by that ID in {@link #ANY_SCOPE}. */
+    private final Map<Name, Name> latestUnheard = new HashMap<>();
+
+    /** The links whose ID has since been given in an unheard scope, by which name. They count again if that is not denied. */
+    private final Map<Name, Name> suspended = new HashMap<>();
+
     private final Naming ofNewOrder = new Naming();
     private long count;
     /** Null until the client gives a tag of its own. */
     private @Nullable RecentOrderTags clientTags;
-    /** Whether any name in the tables may have {@link #ANY_SCOPE}. */
+    /** Whether any name in the tables may have {@link #ANY_SCOPE}, or an unheard one. */
     private boolean hasVagueNames;
 
     public ChainRoots(
@@ -94,6 +105,7 @@ public final class ChainRoots {
             LongSupplier generation,
             Supplier<LogonPositions> logonPositions,
             IntToLongFunction knownPosition,
+            IntUnaryOperator unheardScope,
             BooleanSupplier sendsAsSharer,
             FairBudget budget,
             RandomGenerator random) {
@@ -101,6 +113,7 @@ public final class ChainRoots {
         this.generation = generation;
         this.logonPositions = logonPositions;
         this.knownPosition = knownPosition;
+        this.unheardScope = unheardScope;
         this.sendsAsSharer = sendsAsSharer;
         this.budget = budget;
         seed = random.nextLong();
@@ -153,20 +166,51 @@ public final class ChainRoots {
         if (links.isEmpty()) {
             return;
         }
-        if (action.instrument == ANY_SCOPE) {
+        if (hasVagueNames) {
+            latestUnheard.remove(vagueNameOf(ANY_SCOPE, action.clientId));
+        }
+        if (action.instrument <= ANY_SCOPE) {
+            Name own = nameOf(action, action.clientId.copy());
             Stream.concat(links.keySet().stream(), usesOfRoots.keySet().stream())
                     .filter(name -> name.id.equals(action.clientId))
                     .filter(name ->
                             name.account == action.account || name.account == ANY_SCOPE || action.account == ANY_SCOPE)
+                    .distinct()
                     .toList()
-                    .forEach(this::onUse);
+                    .forEach(name -> onPossibleUse(name, own));
             return;
         }
         onUse(nameOf(action, action.clientId));
         if (hasVagueNames) {
+            onUse(unheardNameOf(action, action.clientId));
             onUse(vagueNameOf(action.account, action.clientId));
             onUse(vagueNameOf(ANY_SCOPE, action.clientId));
         }
+    }
+
+    /**
+     * A request that was noted with an {@linkplain Instruments#unheardId unheard instrument} has been denied. Only now does its
+     * link count for the other instruments, where a right request's IDs would have meant other orders.
+     *
+     * @param account its own, or {@link #ANY_SCOPE} if that was denied
+     */
+    public void onDenied(Action names, int account) {
+        Name name = nameOf(names, names.clientId);
+        Link link = links.get(name);
+        var vague = new Action();
+        vague.account = account;
+        vague.instrument = ANY_SCOPE;
+        vague.clientId.set(name.id);
+        if (link != null && name.equals(latestUnheard.get(vagueNameOf(ANY_SCOPE, name.id)))) {
+            link(vague, link.root);
+        } else if (account == ANY_SCOPE) {
+            onOtherUse(vague); // It has suspended only the links of the account that it gave.
+        }
+    }
+
+    /** Such a request may be tried again, so its ID belongs to the scope that it gave. */
+    public void onNotDenied(Action names) {
+        suspended.values().removeIf(nameOf(names, names.clientId)::equals);
     }
 
     /** From now on the journal says what the action's ID means. */
@@ -226,7 +270,7 @@ public final class ChainRoots {
             naming.oldestTag = tagOf(oldestCount());
             naming.rootTag = tagOf(Math.max(root.namedAt, oldestCount()));
             naming.ownTag = tagOf(count);
-            if (clientTags != null && scope.instrument != ANY_SCOPE) {
+            if (clientTags != null && scope.instrument > ANY_SCOPE) {
                 naming.readPosition = knownPosition.applyAsLong(scope.instrument);
                 naming.referenceClientTag = via.clientTag;
                 naming.rootClientTag = root.clientTag;
@@ -240,15 +284,23 @@ public final class ChainRoots {
     }
 
     private @Nullable Link linkOf(Action scope, ClientId id) {
-        Link link = links.isEmpty() ? null : links.get(nameOf(scope, id));
+        Link link = links.isEmpty() ? null : linkInForce(nameOf(scope, id));
         if (link == null && hasVagueNames) {
-            link = links.getOrDefault(vagueNameOf(scope.account, id), links.get(vagueNameOf(ANY_SCOPE, id)));
+            Link vague = links.getOrDefault(vagueNameOf(scope.account, id), links.get(vagueNameOf(ANY_SCOPE, id)));
+            Link unheard = linkInForce(unheardNameOf(scope, id));
+            link = unheard != null ? unheard : vague;
         }
         return link != null && link.root.isResent && link.root.isReused() ? null : link;
     }
 
+    private @Nullable Link linkInForce(Name name) {
+        return suspended.containsKey(name) ? null : links.get(name);
+    }
+
     private Root newRoot(Action amendment, Naming naming, boolean isResent) {
-        Name name = nameOf(amendment, naming.reference.copy());
+        ClientId id = naming.reference.copy();
+        // If an unheard scope is denied, a use in any other will have been a reuse.
+        Name name = amendment.instrument < ANY_SCOPE ? vagueNameOf(ANY_SCOPE, id) : nameOf(amendment, id);
         Uses uses = usesOfRoots.computeIfAbsent(name, absent -> new Uses());
         int clientTag = clientTagOfOrder(amendment, name.id, Action.NO_ATTEMPT);
         return new Root(name, naming.isFirstId, count, clientTag, logonPositions.get(), uses, uses.given, isResent);
@@ -259,15 +311,33 @@ public final class ChainRoots {
         onOtherUse(amendment);
         hasVagueNames = root.name.instrument == ANY_SCOPE || (hasVagueNames && !links.isEmpty());
         int clientTag = clientTagOfOrder(amendment, amendment.clientId, amendment.attemptTag);
-        links.put(nameOf(amendment, amendment.clientId.copy()), new Link(root, clientTag));
+        Name name = nameOf(amendment, amendment.clientId.copy());
+        links.put(name, new Link(root, clientTag));
+        if (name.instrument < ANY_SCOPE) {
+            latestUnheard.put(vagueNameOf(ANY_SCOPE, name.id), name);
+        }
         budget.add(SessionKey.firm(session), 1);
         if (links.size() > MAX_LINKS || (links.size() > ASSURED_LINKS && budget.isOver(SessionKey.firm(session)))) {
             unlink(links.keySet().iterator().next());
         }
     }
 
+    /** By a request whose instrument is wrong or unheard. */
+    private void onPossibleUse(Name name, Name given) {
+        boolean mayBeApart = given.instrument != ANY_SCOPE && name.instrument != ANY_SCOPE && !name.equals(given);
+        if (mayBeApart && links.containsKey(name) && suspended.putIfAbsent(name, given) == null) {
+            countUse(name);
+        } else {
+            onUse(name);
+        }
+    }
+
     private void onUse(Name name) {
         unlink(name);
+        countUse(name);
+    }
+
+    private void countUse(Name name) {
         Uses uses = usesOfRoots.get(name);
         if (uses != null) {
             uses.given++;
@@ -278,6 +348,10 @@ public final class ChainRoots {
         Link link = links.remove(name);
         if (link != null) {
             budget.add(SessionKey.firm(session), -1);
+            suspended.remove(name);
+            if (name.instrument < ANY_SCOPE) {
+                latestUnheard.remove(vagueNameOf(ANY_SCOPE, name.id), name);
+            }
             if (--link.root.uses.links == 0) {
                 usesOfRoots.remove(link.root.name);
             }
@@ -286,6 +360,11 @@ public final class ChainRoots {
 
     private Name nameOf(Action scope, ClientId id) {
         return new Name(seed, scope.account, scope.instrument, id);
+    }
+
+    private Name unheardNameOf(Action scope, ClientId id) {
+        int instrument = scope.instrument > ANY_SCOPE ? unheardScope.applyAsInt(scope.instrument) : scope.instrument;
+        return new Name(seed, scope.account, instrument, id);
     }
 
     private Name vagueNameOf(int account, ClientId id) {

@@ -23,6 +23,6 @@ public final class LogonPositions {
     }
 
     long ofShardWith(int instrument) {
-        return instrument == 0 ? 0 : byShard[Sharding.shardOf(instrument, byShard.length)];
+        return instrument <= 0 ? 0 : byShard[Sharding.shardOf(instrument, byShard.length)];
     }
 }

@@ -106,6 +106,7 @@ public final class Session extends Sender implements OwnRequests {
                 tenure::generation,
                 tenure::logonPositions,
                 instrument -> core.shardOf(instrument).knownPosition(),
+                core.directory().instruments::unheardIdOf,
                 () -> tenure.generation() == Generation.NONE && tenure.barTo(ActionKind.REPLACE) == null,
                 context.limits().chainLinks,
                 context.loop().random());

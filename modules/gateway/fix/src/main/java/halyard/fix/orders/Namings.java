@@ -36,16 +36,30 @@ final class Namings {
         return request.isAction() ? note(action, request.number, request.type) : null;
     }
 
-    /** For a message that is not made a request. */
-    void noteUnread(Message message, long number) {
+    /** For a message that is not made a request. Returns its IDs and their scope, if they were noted. */
+    @Nullable
+    Action noteUnread(Message message, long number) {
         char type = MsgType.of(message);
         if (!Echo.amends(type) && (type != MsgType.NEW_ORDER || chains.isEmpty())) {
-            return;
+            return null;
         }
         var action = new Action();
         action.kind = Echo.amends(type) ? ActionKind.CANCEL : ActionKind.NEW;
         reader.readNames(message, action);
         note(action, number, type);
+        return action;
+    }
+
+    void onDenied(@Nullable Action names, Invalid problem) {
+        if (names != null) {
+            chains.onDenied(names, problem.reason == Invalid.UNKNOWN_SYMBOL ? names.account : ChainRoots.ANY_SCOPE);
+        }
+    }
+
+    void onNotDenied(@Nullable Action names) {
+        if (names != null) {
+            chains.onNotDenied(names);
+        }
     }
 
     private @Nullable Naming note(Action action, long number, char type) {
@@ -65,7 +79,7 @@ final class Namings {
     }
 
     private @Nullable ClientId reportedFirstId(Action scope, ClientId id) {
-        if (scope.instrument == ChainRoots.ANY_SCOPE) {
+        if (scope.instrument <= ChainRoots.ANY_SCOPE) {
             return null;
         }
         Order order = orders.anyNamed(orders.sharedCaches.name(scope.account, scope.instrument, id));

@@ -26,6 +26,7 @@ import halyard.gateway.session.QuietClient;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Tenure;
 import halyard.gateway.uplink.OwnFill;
+import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -145,12 +146,12 @@ public final class OrderEntry extends QuietClient {
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
         } catch (Invalid e) {
-            namings.noteUnread(message, number);
             refuse(message, number, deadline, e);
         }
     }
 
     private void refuse(Message message, long number, Deadline deadline, Invalid problem) {
+        Action names = namings.noteUnread(message, number);
         Runnable denial = refusals.prepareInvalid(message, number, problem);
         if (problem.name == null) {
             denial.run();
@@ -165,10 +166,12 @@ public final class OrderEntry extends QuietClient {
                 deadline.answerByNs(),
                 () -> {
                     requests.take(number);
+                    namings.onDenied(names, problem);
                     denial.run();
                 },
                 cause -> {
                     requests.take(number);
+                    namings.onNotDenied(names);
                     retry.accept(cause);
                 });
     }

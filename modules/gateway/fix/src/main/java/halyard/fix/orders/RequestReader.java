@@ -6,8 +6,10 @@ import halyard.fix.wire.Malformed;
 import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.fix.wire.Value;
 import halyard.fix.wire.Values;
 import halyard.gateway.base.Deadline;
+import halyard.gateway.directory.Instruments;
 import halyard.gateway.directory.Permissions;
 import halyard.gateway.session.ChainRoots;
 import halyard.orders.Action;
@@ -98,6 +100,22 @@ final class RequestReader {
             action.instrument = readInstrument(message).id();
         } catch (Invalid | Malformed e) {
             action.instrument = ChainRoots.ANY_SCOPE;
+            readUnheardScope(message, action);
+        }
+    }
+
+    /** The account or the symbol may be right, and news to this gateway. */
+    private static void readUnheardScope(Message message, Action action) {
+        Value symbol = message.valueOf(Tag.SYMBOL);
+        if (symbol == null || symbol.length() == 0) {
+            return;
+        }
+        int instrument = Instruments.unheardId(symbol.toString());
+        Value given = message.valueOf(Tag.ACCOUNT);
+        long account = given == null || given.length() == 0 ? 0 : Fields.numberOrNegative(given);
+        if (account > 0 && account <= Integer.MAX_VALUE) {
+            action.account = (int) account;
+            action.instrument = instrument;
         }
     }
 

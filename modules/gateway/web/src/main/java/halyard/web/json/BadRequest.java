@@ -26,14 +26,25 @@ public final class BadRequest extends RuntimeException {
 
     /** The answer may come after this call. */
     public void tell(Reply reply) {
+        tell(reply, () -> {}, () -> {});
+    }
+
+    /** If it has an unknown name, one of the listeners hears the verdict first. */
+    public void tell(Reply reply, Runnable onDenied, Runnable onNotDenied) {
         if (name == null) {
             reply.invalid(reason());
         } else {
             name.check(
                     reply.peer().loginOrPublic().firm().id(),
                     reply.answerByNs(),
-                    () -> reply.invalid(reason()),
-                    cause -> reply.reject(cause, RETRY_MS, null));
+                    () -> {
+                        onDenied.run();
+                        reply.invalid(reason());
+                    },
+                    cause -> {
+                        onNotDenied.run();
+                        reply.reject(cause, RETRY_MS, null);
+                    });
         }
     }
 

@@ -1,5 +1,6 @@
 package halyard.web.json;
 
+import halyard.gateway.directory.Instruments;
 import halyard.gateway.directory.Permissions;
 import halyard.gateway.reports.Cursor;
 import halyard.gateway.session.ChainRoots;
@@ -99,7 +100,9 @@ public final class Requests {
                 action.refId.set(readReference(fields, new ClientId()));
             }
             action.account = readAccount(fields);
-            action.instrument = orderName(fields, core).instrument.id();
+            String symbol = fields.text(Field.INSTRUMENT);
+            Instrument instrument = core.instruments().bySymbol(symbol);
+            action.instrument = instrument == null ? Instruments.unheardId(symbol) : instrument.id();
         } catch (BadRequest e) {
             action.instrument = ChainRoots.ANY_SCOPE;
         }

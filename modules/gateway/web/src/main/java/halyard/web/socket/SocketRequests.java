@@ -136,8 +136,12 @@ final class SocketRequests {
             readTag(fields, attempt.action());
             fields.requireAllRead();
         } catch (BadRequest problem) {
-            noteInvalid(kind, fields);
-            throw problem;
+            Action names = noteInvalid(kind, fields);
+            problem.tell(
+                    answers.replyTo(request),
+                    () -> session.chains.onDenied(names, names.account),
+                    () -> session.chains.onNotDenied(names));
+            return;
         }
         Naming naming = note(attempt.action(), fields);
         session.submit(request, attempt.action(), attempt.resubmission(), withOwnExpiry(deadline, ownExpiryNs), naming);
@@ -156,13 +160,14 @@ final class SocketRequests {
     }
 
     /** A later request may name its ID all the same. */
-    private void noteInvalid(ActionKind kind, Fields fields) {
+    private Action noteInvalid(ActionKind kind, Fields fields) {
         Action names = Requests.namesOfInvalid(kind, fields, core);
         if (names.clientId.isEmpty() || names.refId.isEmpty()) {
             session.chains.onOtherUse(names);
         } else {
             note(names, fields);
         }
+        return names;
     }
 
     private @Nullable Naming note(Action action, Fields fields) {
