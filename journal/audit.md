@@ -114,9 +114,9 @@ Seed 232255, on a busy machine, failed two checks just after all three sites had
 cancelled 2.1 s after the primary opened, but under 2 s after the first action that it sequenced. By reading, both have one cause: the primary took attempts while its ID index
 was still catching up with the log, and could only hold them. It now opens once the index is complete, so until then clients are told at once that there is no primary.
 
-## Two runs on a starved machine
+## Three runs on a starved machine
 
-Both ran beside 100,000 actions a second, on 32 vCPUs with a load average of 115 to 165. Single turns of a node's thread took up to 3.6 s.
+All three failed, and none has been repeated. The first two ran beside 100,000 actions a second, on 32 vCPUs with a load average of 115 to 165. Single turns of a node's thread took up to 3.6 s.
 Neither lost an action or showed a wrong book, history or price, and no shard went over 0.75 s without an ack. Each failed four checks.
 
 | seed | faults | the audit's actions |
@@ -127,14 +127,32 @@ Neither lost an action or showed a wrong book, history or price, and no shard we
 | finding | times | cause, by reading |
 | --- | --- | --- |
 | A grace period of 2 s ended after as much as 7 s, on a primary that went on matching. | 6 and 11 deadlines | `Guards` counted at most 50 ms of each gap between two looks. In the case that was traced, the sequencer's turns took 60 to 200 ms. |
-| A cancel got `OVERLOAD` after about 1.5 s. Once, two later orders of another session were acked meanwhile. | 27 and 1 | Its core had no credit for cancels all that time. New orders have credit of their own. |
-| A reduce got `OVERLOAD` within 0.7 s. | 1 and 3 | Not found. |
+| A cancel got `OVERLOAD` after about 1.5 s. Once, two later orders of another session were acked meanwhile. | 27 and 1 | Probably no credit for cancels all that time: see below. |
+| A reduce got `OVERLOAD` within 0.7 s. | 1 and 3 | Its second began when its socket was last found empty: see below. |
 | An answer took over 2 s from its sending, and up to 4.3 s. | 86 and 238 | Most were on three FIX connections. The one that was traced was still getting repeats for the requests that the gateway had asked for again at its logon. The manual counts from the reading, which a client can't see. |
-| A malformed FIX order got `IN_DOUBT`. | 0 and 3 | FIX looks up the ID of a bad request, and that ran out of time. The check allows only a reject there, and was left so. |
-| A good FIX reduce was called an ambiguous chain, and touched no order. | 0 and 1 | Not found. Its logon had taken 1.3 s, and the manual allows this after a logon without shard 0. |
+| A malformed FIX order got `IN_DOUBT`. | 0 and 3 | FIX looks up the ID of a bad request, and that ran out of time. The check was wrong: a used ID is owed its first reports, so without the lookup only "unknown" is true. It now allows that after 1 s, where it allowed a reject. These took 1.32 to 1.56 s. |
+| A good FIX reduce was called an ambiguous chain, and touched no order. | 0 and 1 | Its chain [began with a refused cancel](bugs/chain-from-a-cancel.md). That is still open. |
 | A FIX order with a foreign account got `OVERLOAD`. | 1 and 0 | The check was wrong. The order was shed unread, in the same 3 ms as 14 good requests of its socket. |
 
 In these runs the audit learned that an engine had caught up only once `up` had returned, which was 12 to 24 s after acks had resumed. It now polls meanwhile.
 
 A third run, seed 177452, had `old-disk-without-site` and `resume` beside 40,000 actions a second, and was stopped during the trials of cursors. Its 57,340 actions failed two checks, both during `resume`.
-Eleven answers took over 2 s, among them one of 2.27 s. And a WebSocket's cancel was called an ambiguous chain, again probably after a logon without shard 0. The audit's clients don't yet give the first ID on such a connection.
+Eleven answers took over 2 s, among them one of 2.27 s. And a WebSocket's cancel was called an ambiguous chain. That was [a bug that could cancel the wrong order](bugs/unheard-symbol-links-everywhere.md), and is fixed.
+Both ambiguous chains were first put down to a logon without shard 0, which the records refute.
+
+### Reduces and cancels that were shed
+
+A gateway can't see when a request came, so it counts a reduce's second from when it last found the socket empty. A new connection takes that time from its listener.
+The check counts from the oldest unanswered request of the same connection, which is later if the reading has been behind for long. No log has the gateway's time, so these causes are inferred from the answers around them.
+
+| reduce | what the record shows |
+| --- | --- |
+| HTTP, after 0.54 s | Fourteen requests to that gateway, the oldest 1.07 s old, were rejected within 4 ms. The listener seems to have been left for that long. |
+| two on a WebSocket, after 0.26 and 0.19 s | For a second that connection's orders were all rejected, after waits that fell from 0.8 s to 0.1, and then accepted again. That is what one fixed expiry gives. |
+| FIX, after 0.65 s | That connection's rejects had been 0.4 to 1.2 s late for over three seconds, and the orders on both sides of it were rejected with it. |
+
+The manual promises a reduce no least time, and lets any request that has waited too long get `OVERLOAD`.
+
+The cancels got that after 1.4 to 1.6 s, as one does that is still unsent at its deadline. Cancels have [credit of their own](credit.md), and leave new orders an eighth of what is released, so another session's order can pass one that waits. Its own connection's can't.
+The two runs shed 17 of 49,377 cancels at their first attempt, and 3,682 of 102,816 orders. So cancels came first on the whole, but not in every pair. The check allows no shed cancel, which holds only for a venue that can take all of its cancels.
+Neither check was changed, so both will fail again on such a machine.

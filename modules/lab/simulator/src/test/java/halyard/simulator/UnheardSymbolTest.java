@@ -72,43 +72,49 @@ final class UnheardSymbolTest extends FixScenario {
         private final boolean isFix;
         private final TextCaller client;
 
-    Trader(boolean overFix) {
-        isFix = overFix;
-        client = isFix ? logOnByFix(Site.WEST, 1) : logOnByWebSocket();
-        for (String id : List.of("a", "b")) {
-            send("D", "11=" + id + "|54=1|38=1|40=2|44=5", "new", id, "I1", "'side': 'buy', 'price': 5, 'quantity': 1");
+        Trader(boolean overFix) {
+            isFix = overFix;
+            client = isFix ? logOnByFix(Site.WEST, 1) : logOnByWebSocket();
+            for (String id : List.of("a", "b")) {
+                send(
+                        "D",
+                        "11=" + id + "|54=1|38=1|40=2|44=5",
+                        "new",
+                        id,
+                        "I1",
+                        "'side': 'buy', 'price': 5, 'quantity': 1");
+            }
         }
-    }
 
-    void rejectOnANewSymbol(String id, String named) {
-        var answers = new ArrayList<String>();
-        var listing = new Setting.Listing(5, "NEW", "1", "1");
-        Operator.changeRules(venue, venue.primaryOf(0).orElseThrow(), List.of(listing), answers::add);
-        world.runUntil(() -> !answers.isEmpty(), 25 * SimulatedVenue.MS);
+        void rejectOnANewSymbol(String id, String named) {
+            var answers = new ArrayList<String>();
+            var listing = new Setting.Listing(5, "NEW", "1", "1");
+            Operator.changeRules(venue, venue.primaryOf(0).orElseThrow(), List.of(listing), answers::add);
+            world.runUntil(() -> !answers.isEmpty(), 25 * SimulatedVenue.MS);
 
-        assertThat(replace(id, named, "NEW", "4")).containsIgnoringCase("overload");
-    }
-
-    String replace(String id, String named, String symbol, String price) {
-        String fix = "11=%s|41=%s|38=1|40=2|44=%s".formatted(id, named, price);
-        String json = "'ref_id': '%s', 'price': '%s', 'quantity': 1".formatted(named, price);
-        return send("G", fix, "replace", id, symbol, json);
-    }
-
-    String cancelOnI1(String named) {
-        return send("F", "11=c|41=" + named, "cancel", "c", "I1", "'ref_id': '" + named + "'");
-    }
-
-    private String send(String msgType, String fix, String type, String id, String symbol, String json) {
-        if (isFix) {
-            return ask(client, msgType, fix + "|1=1|55=" + symbol);
+            assertThat(replace(id, named, "NEW", "4")).containsIgnoringCase("overload");
         }
-        client.heard.setLength(0);
-        client.sendMessage(
-                "'type': '%s', 'account': 1, 'instrument': '%s', 'client_id': '%s', ".formatted(type, symbol, id)
-                        + json);
-        run(500);
-        return client.heard.toString();
-    }
+
+        String replace(String id, String named, String symbol, String price) {
+            String fix = "11=%s|41=%s|38=1|40=2|44=%s".formatted(id, named, price);
+            String json = "'ref_id': '%s', 'price': '%s', 'quantity': 1".formatted(named, price);
+            return send("G", fix, "replace", id, symbol, json);
+        }
+
+        String cancelOnI1(String named) {
+            return send("F", "11=c|41=" + named, "cancel", "c", "I1", "'ref_id': '" + named + "'");
+        }
+
+        private String send(String msgType, String fix, String type, String id, String symbol, String json) {
+            if (isFix) {
+                return ask(client, msgType, fix + "|1=1|55=" + symbol);
+            }
+            client.heard.setLength(0);
+            client.sendMessage(
+                    "'type': '%s', 'account': 1, 'instrument': '%s', 'client_id': '%s', ".formatted(type, symbol, id)
+                            + json);
+            run(500);
+            return client.heard.toString();
+        }
     }
 }
