@@ -27,6 +27,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [After a takeover, a name that came just after its use is called ambiguous](name-just-after-its-use.md) †
 - [A cancel that named a replace which an out-of-touch gateway had rejected left the order resting](cancel-behind-unheard-replace.md)
 - [A FIX cancel that named an unreadable replace left the order resting](cancel-behind-unreadable-replace.md)
+- [A replace for a symbol that its gateway hadn't heard of led a cancel to another instrument's order](unheard-symbol-links-everywhere.md) †
+- [A chain that began with a refused cancel is called ambiguous](chain-from-a-cancel.md)
 - [A cancel took the wrong one of two waiting replaces with one ID](cancel-follows-duplicate-of-waiting-replace.md)
 - [A cancel that named a replace waiting at HTTP's barrier left the order resting](cancel-misses-waiting-replace.md)
 - [A FIX cancel followed an invalid duplicate of a waiting replace to the wrong order](fix-cancel-follows-invalid-duplicate.md)
