@@ -44,7 +44,7 @@ Each figure is the `OVERLOAD` rejects of one run, with the cores that the host w
 | A site warms up on its own third, and all else runs anywhere | 132,000 (0.1 to 5) | 1,614,000 (9.3); 683,000 (3.7); 32,000 (0) |
 | North and South also never use each other's third (`c49ed79f`) | 29,000 (0.9) | 15,000 (0.1); 547,000 (7.8); 15,000 (0) |
 | From outside: all of North on nine cores, and nobody else there | 0 (0.1 to 5.3) | |
-| **While a site comes back, each keeps to its own third** (`ReturnWatch`) | 0 (0.1 to 1.1) | |
+| **While a site comes back, each keeps to its own third** (`ReturnWatch`) | 0 (0.1 to 1.1); 0 in `scenario site-loss` (0.15) | |
 
 The second plan's rejects came when North's feed node asked South for its replay. That filled the last third, where one of South's sequencers happened to be.
 We first took its turns of 150 ms for work that the replay caused, but the profile showed a thread that wasn't running.
