@@ -142,10 +142,7 @@ final class OwedGuardTest extends PlainScenario {
         logOnWithOrder(Site.NORTH).close();
         run(500);
         cutOffWest();
-        var unranked =
-                new PlainClient(venue, Site.WEST, Site.COUNT + 5, 1, OptionalLong.of(0), each -> each.reachable = true);
-        run(1100);
-        leaveWithGrace(unranked, 500);
+        leaveWithGrace(logOnWithNoRank(), 500);
         PlainClient watcher = logOn(Site.SOUTH);
         if (anotherActs) {
             watcher.buy("new");
@@ -155,6 +152,88 @@ final class OwedGuardTest extends PlainScenario {
         heal(false);
 
         assertThat(watcher.heard).containsExactly(anotherActs ? "new RESTED" : "order DISCONNECT");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 60000, false", "60000, 500, false", "500, 60000, true", "60000, 500, true"})
+    void oneThatHadNoRankFollowsAnEarlierOneAtItsGateway(int earlierMs, int laterMs, boolean earlierClosesLast) {
+        PlainClient earlier = askInACutAndFallSilent(earlierMs);
+        if (!earlierClosesLast) {
+            earlier.close();
+        }
+        leaveWithGrace(logOnWithNoRank(), laterMs);
+        earlier.close();
+        run(50);
+        PlainClient watcher = share(Site.SOUTH);
+
+        heal(false);
+        assertThat(watcher.heard).hasSize(laterMs == 500 ? 1 : 0);
+
+        run(laterMs);
+        assertThat(watcher.heard).containsExactly("order DISCONNECT");
+    }
+
+    @Test
+    @KnownBug("earlier-owed-period-beats-later")
+    void andOneThatIsSilentButStillOpen() {
+        askInACutAndFallSilent(500);
+        leaveWithGrace(logOnWithNoRank(), 60_000);
+        PlainClient watcher = share(Site.SOUTH);
+
+        heal(false);
+
+        assertThat(watcher.heard).isEmpty();
+    }
+
+    @Test
+    void butNotAHolderThatStayedLonger() {
+        logOnWithOrder(Site.NORTH).close();
+        run(500);
+        PlainClient holder = logOn(Site.WEST);
+        PlainClient sharer = share(Site.WEST);
+        cutOffWest();
+        holder.cancelOnDisconnect(60_000);
+        leaveWithGrace(sharer, 500);
+        holder.close();
+        run(50);
+        PlainClient watcher = share(Site.SOUTH);
+
+        heal(false);
+
+        assertThat(watcher.heard).isEmpty();
+    }
+
+    @Test
+    @KnownBug("owed-guard-cancels-later-sharer")
+    void itSparesWhatASharerHasSinceSentWithoutTheOption() {
+        PlainClient asker = share(Site.WEST);
+        cutOffWest();
+        leaveWithGrace(asker, 500);
+        PlainClient later = share(Site.NORTH);
+        later.buy("new");
+        later.awaitAnswer("new");
+
+        heal(false);
+
+        assertThat(later.heard).containsExactly("new RESTED");
+    }
+
+    private PlainClient askInACutAndFallSilent(int graceMs) {
+        logOnWithOrder(Site.NORTH).close();
+        run(500);
+        PlainClient client = logOn(Site.WEST);
+        cutOffWest();
+        client.cancelOnDisconnect(graceMs);
+        client.stopPinging();
+        run(50);
+        return client;
+    }
+
+    private PlainClient logOnWithNoRank() {
+        var client =
+                new PlainClient(venue, Site.WEST, Site.COUNT + 5, 1, OptionalLong.of(0), each -> each.reachable = true);
+        run(1100);
+        return client;
     }
 
     private void leaveWithGrace(PlainClient client, int graceMs) {

@@ -43,8 +43,24 @@ final class ShardLease {
 
         boolean isUntold;
 
+        /** Orders this core's connections by when they were last present. */
+        long leftOrder = Long.MAX_VALUE;
+
+        private long inheritedGeneration = Generation.NONE;
+
         Member(Attendance entry) {
             this.entry = entry;
+        }
+
+        long generation() {
+            return entry.generation == Generation.NONE ? inheritedGeneration : entry.generation;
+        }
+
+        /** Its request takes the other's place in the order, which the shard may or may not have heard of. */
+        void succeed(Member earlier) {
+            inheritedGeneration = earlier.generation();
+            holder = earlier.holder;
+            disconnect = Math.max(disconnect, earlier.disconnect);
         }
     }
 
@@ -66,6 +82,7 @@ final class ShardLease {
     private int era;
 
     private long renewalNs = Long.MIN_VALUE;
+    private long lastLeftOrder;
 
     ShardLease(Context context) {
         this.context = context;
@@ -82,10 +99,11 @@ final class ShardLease {
                 records.read(entry.session, record -> onRecord(member, record));
             }
         }
+        member.leftOrder = entry.kind == Kind.PRESENT ? Long.MAX_VALUE : Math.min(member.leftOrder, ++lastLeftOrder);
+        markUntold(member);
         if (entry.kind == Kind.CLOSED && member.isOwed) {
             keepLatest(member);
         }
-        markUntold(member);
     }
 
     /** Whether the journal has this connection's period, as far as the primary has said. */
@@ -153,16 +171,24 @@ final class ShardLease {
         }
     }
 
+    /** The higher generation's request stays, unless a connection without one was here after it. */
     private void keepLatest(Member member) {
+        Member kept = member;
         Member other = closed.get(member.entry.session);
-        if (other != null && other.holder > member.holder) {
-            member.isOwed = false;
-            return;
-        }
         if (other != null) {
-            settle(other);
+            Member higher = other.holder > member.holder ? other : member;
+            Member lower = other.holder > member.holder ? member : other;
+            if (lower.entry.generation == Generation.NONE && lower.leftOrder > higher.leftOrder) {
+                lower.succeed(higher);
+                markUntold(lower);
+                settle(higher);
+                kept = lower;
+            } else {
+                settle(lower);
+                kept = higher;
+            }
         }
-        closed.put(member.entry.session, member);
+        closed.put(member.entry.session, kept);
     }
 
     private void settle(Member member) {
@@ -205,7 +231,7 @@ final class ShardLease {
         var changes = new ArrayList<PresenceEntry>();
         if (startsAnew) {
             for (Member member : byConnection.values()) {
-                if (primary.epoch != toldEpoch && member.entry.generation != Generation.NONE) {
+                if (primary.epoch != toldEpoch && member.generation() != Generation.NONE) {
                     member.disconnect = 0; // The last primary's word may not have been final.
                 }
                 markUntold(member);
@@ -244,7 +270,7 @@ final class ShardLease {
                 entry.kind,
                 entry.session,
                 entry.connection,
-                entry.generation,
+                member.generation(),
                 entry.graceMs,
                 asks
                         ? new PresenceEntry.Request(
