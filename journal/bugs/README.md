@@ -189,6 +189,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A pipelined mass cancel passed the queries before it](mass-cancel-passes-query.md)
 - [Cancel-on-disconnect that was asked for during a cut left orders open](option-at-logon-never-armed.md)
 - [A gateway that began a shard anew forgot what closed connections still owed](skip-drops-debts.md)
+- [A fill that a FIX client rejected during a cut never came again](receipt-drops-owed-withdrawal.md)
 - [One disconnect cancelled twice, and took later orders](owed-guard-fires-twice.md) †
 - [A connection that was left cut its successor's grace short](owed-guard-shortens-grace.md) †
 - [A session's only program was told that a later one had taken over](program-is-its-own-rival.md)

@@ -101,6 +101,36 @@ final class DebtsTest extends FixScenario {
         assertThat(replayed()).containsExactly("unread");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void soDoesARejectedOneThoughAnotherReceiptFollows(Cause cause) {
+        FixReader reader = logOnAt(Site.SOUTH);
+        confirm(reader, "rejected");
+        FakeDisk backup = backUp();
+        rejectAndConfirmInACut(reader);
+        reader.close();
+        run(2000);
+
+        bringAbout(cause, backup);
+        rejoin();
+
+        assertThat(replayed()).containsExactly("rejected");
+    }
+
+    @Test
+    void thatReceiptStillCountsIfItsConnectionOutlivesTheCut() {
+        FixReader reader = logOnAt(Site.SOUTH);
+        confirm(reader, "read");
+        confirm(reader, "rejected");
+        rejectAndConfirmInACut(reader);
+
+        rejoin();
+        assertThat(reader.isLoggedOut()).isFalse();
+        reader.close();
+
+        assertThat(replayed()).containsExactly("rejected");
+    }
+
     /** Each logon gives out one more of the versions that the closed connection knew as its own. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4})
@@ -178,6 +208,13 @@ final class DebtsTest extends FixScenario {
         run(50);
         reader.close();
         run(2000);
+    }
+
+    private void rejectAndConfirmInACut(FixReader reader) {
+        cutOff();
+        reader.rejectLastReport();
+        venue.await("a TestRequest", SECOND, reader::answerTestRequests);
+        run(50);
     }
 
     private void bringAbout(Cause cause, FakeDisk backup) {

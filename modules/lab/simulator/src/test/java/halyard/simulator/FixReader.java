@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 final class FixReader {
     private static final Pattern TEST_REQUEST = Pattern.compile("\\|112=([^|]+)\\|");
     private static final Pattern CLIENT_ID = Pattern.compile("\\|11=([^|]+)\\|");
+    private static final Pattern REPORT_NUMBER = Pattern.compile("\\|35=8\\|.*?\\b34=(\\d+)\\|");
 
     private final TextCaller caller;
     private int answeredUpTo;
@@ -42,15 +43,28 @@ final class FixReader {
         caller.sendFix(1, "2", "7=1|16=0");
     }
 
+    void rejectLastReport() {
+        String number = REPORT_NUMBER
+                .matcher(heard())
+                .results()
+                .reduce((earlier, later) -> later)
+                .orElseThrow()
+                .group(1);
+        caller.sendFix(1, "j", "372=8|380=4|45=" + number);
+    }
+
     void close() {
         caller.close();
     }
 
-    void answerTestRequests() {
+    /** Returns whether there were any. */
+    boolean answerTestRequests() {
         Matcher request = TEST_REQUEST.matcher(heard());
+        int before = answeredUpTo;
         while (!isLoggedOut() && request.find(answeredUpTo)) {
             answeredUpTo = request.end();
             caller.sendFix(1, "0", "112=" + request.group(1));
         }
+        return answeredUpTo > before;
     }
 }

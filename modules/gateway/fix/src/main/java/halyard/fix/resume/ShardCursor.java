@@ -75,7 +75,7 @@ public final class ShardCursor {
     private boolean hasLostMark;
 
     private boolean isReplaced;
-    /** A receipt has turned out false, and the journal may still have its mark. */
+    /** A receipt has turned out false, and the journal may still have its mark. No later receipt pays this, and each waits for it. */
     private boolean owesWithdrawal;
 
     /** The first of the gateway's MsgSeqNums that the client has said it lacks. */
@@ -227,19 +227,22 @@ public final class ShardCursor {
         lookedNs = context.core().awakeNs();
         look(ofLogon);
         MarkStore.Stored stored = Objects.requireNonNull(store.latest());
-        Mark kept = hasLostMark
-                ? stored.mark()
-                        .withCeiling(Math.max(own.ceiling(), stored.mark().ceiling()))
-                : own;
-        // A successor may have begun from the false mark. It finds its own changed, and has its client log on again.
-        Mark wanted = owesWithdrawal
-                ? kept.backTo(ofLogon, stored.era() < context.core().era(shard))
-                : kept;
-        unwritten = (owesWithdrawal || !isReplaced) && !store.holds(wanted);
-        owesWithdrawal &= unwritten;
+        Mark anothers =
+                stored.mark().withCeiling(Math.max(own.ceiling(), stored.mark().ceiling()));
         if (owesWithdrawal) {
-            store.withdraw(wanted, hasLostMark);
-        } else if (unwritten) {
+            // A successor may have begun from the false mark. It finds its own changed, and has its client log on
+            // again.
+            Mark lowered = (hasLostMark ? anothers : ofLogon.withCeiling(own.ceiling()))
+                    .backTo(ofLogon, stored.era() < context.core().era(shard));
+            owesWithdrawal = !store.holds(lowered);
+            if (owesWithdrawal) {
+                store.withdraw(lowered, hasLostMark);
+            }
+            return;
+        }
+        Mark wanted = hasLostMark ? anothers : own;
+        unwritten = !isReplaced && !store.holds(wanted);
+        if (unwritten) {
             store.write(wanted);
         }
     }
@@ -346,7 +349,6 @@ public final class ShardCursor {
                     asked.writer(),
                     new Answered(asked.answered().beforeNumber(), sentMillis),
                     rejected);
-            owesWithdrawal = false;
             unwritten = true;
         }
         asked = null;
