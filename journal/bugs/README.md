@@ -202,6 +202,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [In a cut, an earlier logon's grace period outlasted a later one's](older-guard-drops-newer.md) †
 - [A connection that was left still cut its successor's grace short](owed-guard-still-shortens-grace.md) †
 - [A logon at a gateway that had just paused kept the old grace period](paused-logon-keeps-old-grace.md) †
+- [In a cut, a program's grace period outlasted its successor's](earlier-owed-period-beats-later.md) †
+- [A request from a cut cancels a later sharer's orders](owed-guard-cancels-later-sharer.md) †
 
 ## Answers that name no request
 
