@@ -49,5 +49,6 @@ Cold code and the lack of cores are only guesses at the causes. A node without c
 | --- | --- | --- |
 | recent updates in memory | An eighth of a feed node's heap, or a sixteenth of a gateway's, at 90 bytes each | An older cursor is served from an engine. |
 | trades of the last 2 s, and those that a backed-up stream has yet to take | As much heap again, shared equally by the shards, at 128 bytes each | The oldest go first, and a stream that has not had them shows a gap. The [feed](../docs/protocol.md) has every trade. |
+| backed-up streams' own queues of those trades | Half as much, over all streams, at 8 bytes each | A stream skips those older than 2 s, and shows a gap. |
 | resting orders | 1.6 million for each GB of a feed node's heap, or half that at a gateway, shared equally by the shards | The largest book is dropped. Engines serve its snapshots, and its streams get `current` false. |
 | an instrument's candles | Its last 1,440 minutes with a trade, given 0.8 MB of heap for each instrument, or 1.6 at a gateway | `since_micros` moves on. |

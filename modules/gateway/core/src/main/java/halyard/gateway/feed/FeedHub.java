@@ -17,11 +17,15 @@ import org.jspecify.annotations.Nullable;
  * demand. Safe from any thread.
  */
 public final class FeedHub {
+    /** A queue's reference takes a sixteenth of what its trade does, so all queues take half as much as the tapes. */
+    private static final int QUEUED_PER_FRESH_TRADE = 8;
+
     public final FeedSettings settings;
     public final int shardCount;
     public final WatchedBooks watched = new WatchedBooks(this::wake);
     public final TradeBoard trades;
 
+    private final AtomicLong queuedTrades = new AtomicLong();
     private final AtomicReferenceArray<FeedLog> logs;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final AtomicInteger subscriptions = new AtomicInteger();
@@ -55,6 +59,15 @@ public final class FeedHub {
 
     public void countViewers(int change) {
         viewers.addAndGet(change);
+    }
+
+    /** Each viewer amid a burst has its own queue of the trades that it lacks. */
+    public void countQueuedTrades(long change) {
+        queuedTrades.addAndGet(change);
+    }
+
+    public boolean mayQueueStaleTrades() {
+        return queuedTrades.get() < QUEUED_PER_FRESH_TRADE * trades.limits.freshTrades() * shardCount;
     }
 
     /** Messages to subscribers and viewers, from this node's memory. */

@@ -78,11 +78,12 @@ final class InstrumentView {
     void keepPlace() {
         long taken = sequences[Channel.TRADES.ordinal()];
         if (taken >= 0 && !trades.holdAfter(taken)) {
-            burst = null;
+            setBurst(null);
         }
     }
 
     void close() {
+        setBurst(null);
         if (book != null) {
             hub.watched.unwatch(book);
         }
@@ -123,16 +124,27 @@ final class InstrumentView {
             if (first == 0) {
                 return null;
             }
-            messages = new TradeMessages(
-                    instrument,
-                    summary,
-                    unopened.contains(Channel.TRADES)
-                            ? summary.opening(trades.staleThrough())
-                            : summary.after(first - 1));
+            messages = new TradeMessages(instrument, summary, lacking(summary, first));
         }
         byte[] message = messages.next();
-        burst = messages.hasNext() ? messages : null;
+        setBurst(messages.hasNext() ? messages : null);
         return message;
+    }
+
+    private TradeSummary.Stretch lacking(TradeSummary summary, long first) {
+        if (unopened.contains(Channel.TRADES)) {
+            return summary.opening(trades.staleThrough());
+        }
+        long skipped = hub.mayQueueStaleTrades() ? 0 : Math.min(trades.staleThrough(), summary.sequence() - 1);
+        return summary.after(Math.max(first - 1, skipped));
+    }
+
+    private void setBurst(@Nullable TradeMessages next) {
+        int change = (next == null ? 0 : next.count) - (burst == null ? 0 : burst.count);
+        if (change != 0) {
+            hub.countQueuedTrades(change);
+        }
+        burst = next;
     }
 
     private byte @Nullable [] nextOfTrades(Channel channel, TradeSummary summary) {

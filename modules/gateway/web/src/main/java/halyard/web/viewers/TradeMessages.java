@@ -8,6 +8,9 @@ final class TradeMessages {
     private static final int MAX_TRADES = 5000;
     private static final int CHANNELS = Channel.values().length;
 
+    /** How many it began with, all of which it refers to until its end. */
+    final int count;
+
     private final Instrument instrument;
     private final TradeSummary summary;
     private TradeSummary.Stretch unsent;
@@ -16,6 +19,7 @@ final class TradeMessages {
         this.instrument = instrument;
         this.summary = summary;
         unsent = lacking;
+        count = lacking.entries().size();
     }
 
     boolean hasNext() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BurstTest implements Viewer.Output {
@@ -113,6 +114,27 @@ class BurstTest implements Viewer.Output {
         stalled.read(Integer.MAX_VALUE);
 
         assertThat(stalled.heard.size()).isEqualTo(5000);
+    }
+
+    @Test
+    void onlySoManyViewersQueueWhatWasHeldForThem() {
+        int lacking = (int) hub.trades.limits.freshTrades() / 2;
+        trade(1);
+        List<Reader> readers = Stream.generate(() -> new Reader(1)).limit(20).toList();
+        for (int tick = 0; tick <= 6 * TICKS_A_SECOND; tick++) {
+            trade(tick == 0 ? 1000 : tick == 1 ? lacking : tick == 2 ? 1 : 0);
+            readers.forEach(reader -> reader.read(0));
+            trimAt(tick);
+        }
+        readers.forEach(reader -> reader.heard.clear());
+
+        readers.subList(0, 18).forEach(reader -> reader.read(Integer.MAX_VALUE));
+        readers.subList(0, 2).forEach(reader -> reader.viewer.close());
+        readers.get(18).read(Integer.MAX_VALUE);
+
+        assertThat(readers.get(15).heard).hasSize(5000);
+        assertThat(readers.get(17).heard).containsExactly(made.get(made.size() - 1));
+        assertThat(readers.get(18).heard).hasSize(5000);
     }
 
     @Test
