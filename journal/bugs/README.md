@@ -387,6 +387,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [Of two replicas that differed, the slower one could forget it](one-of-two-forgets-dispute.md)
 - [A restart forgot an absent replica's capacity](restart-forgets-absent-capacity.md)
 - [After a restore, a sound cursor at the backup's end was refused](restore-refuses-sound-cursor.md) †
+- [After a `resume`, a cursor is refused for a report that the new era gave it](kept-end-refuses-own-reader.md) †
 - [A restore or `resume` without `eras/` repeated an era](restore-repeats-an-era.md)
 - [A second `resume` could begin no new era](resume-keeps-old-era.md) †
 - [After a `resume` from a deposed primary's journal, a void cursor passed](resume-revives-deposed-tail.md)
