@@ -5,6 +5,7 @@ import halyard.replication.sbe.AdvanceEncoder;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.Role;
+import halyard.replication.sbe.StatusDecoder;
 import halyard.replication.sbe.StatusEncoder;
 import halyard.runtime.Link;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ final class StatusSender {
     private static final int LENGTH = MessageHeaderEncoder.ENCODED_LENGTH + StatusEncoder.BLOCK_LENGTH;
     private static final int ADVANCE_LENGTH = MessageHeaderEncoder.ENCODED_LENGTH + AdvanceEncoder.BLOCK_LENGTH;
     private static final int MAX_BACKLOG = 1 << 20;
+    private static final int MAX_BACKLOG_FOR_ROUNDS = 4 * LENGTH;
 
     private final Standing self;
     private final Peer peer;
@@ -25,6 +27,10 @@ final class StatusSender {
     private final UnsafeBuffer whole = new UnsafeBuffer(new byte[LENGTH]);
     private final StatusEncoder triggers = new StatusEncoder().wrapAndApplyHeader(next, 0, new MessageHeaderEncoder());
     private final StatusEncoder rest = new StatusEncoder().wrap(whole, MessageHeaderEncoder.ENCODED_LENGTH);
+    private final UnsafeBuffer compared = new UnsafeBuffer(new byte[LENGTH]);
+    private final StatusEncoder comparedFields = new StatusEncoder().wrap(compared, MessageHeaderEncoder.ENCODED_LENGTH);
+    private final StatusDecoder told = new StatusDecoder()
+            .wrap(last, MessageHeaderEncoder.ENCODED_LENGTH, StatusEncoder.BLOCK_LENGTH, StatusEncoder.SCHEMA_VERSION);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final AdvanceEncoder advance = new AdvanceEncoder();
     private long dueNs;
@@ -103,6 +109,10 @@ final class StatusSender {
             advance(link, received);
             return;
         }
+        // Queries can begin rounds faster than a slow link carries them, and a vote would wait behind them all.
+        if (link.backlog() > MAX_BACKLOG_FOR_ROUNDS && nowNs < dueNs && !haveOffsetsMoved() && isSameButForRounds()) {
+            return;
+        }
         dueNs = nowNs + timeouts.heartbeatNs();
         if (link.backlog() > MAX_BACKLOG) {
             return;
@@ -140,6 +150,12 @@ final class StatusSender {
                     .matched(self.matched);
             link.commit(ADVANCE_LENGTH);
         }
+    }
+
+    private boolean isSameButForRounds() {
+        compared.putBytes(0, next, 0, LENGTH);
+        comparedFields.readRound(told.readRound()).readRoundHeard(told.readRoundHeard());
+        return Arrays.equals(compared.byteArray(), last.byteArray());
     }
 
     private boolean haveOffsetsMoved() {
