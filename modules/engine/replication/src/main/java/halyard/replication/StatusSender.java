@@ -28,7 +28,8 @@ final class StatusSender {
     private final StatusEncoder triggers = new StatusEncoder().wrapAndApplyHeader(next, 0, new MessageHeaderEncoder());
     private final StatusEncoder rest = new StatusEncoder().wrap(whole, MessageHeaderEncoder.ENCODED_LENGTH);
     private final UnsafeBuffer compared = new UnsafeBuffer(new byte[LENGTH]);
-    private final StatusEncoder comparedFields = new StatusEncoder().wrap(compared, MessageHeaderEncoder.ENCODED_LENGTH);
+    private final StatusEncoder comparedFields =
+            new StatusEncoder().wrap(compared, MessageHeaderEncoder.ENCODED_LENGTH);
     private final StatusDecoder told = new StatusDecoder()
             .wrap(last, MessageHeaderEncoder.ENCODED_LENGTH, StatusEncoder.BLOCK_LENGTH, StatusEncoder.SCHEMA_VERSION);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
