@@ -369,6 +369,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [An emptied replica kept fetching from a peer whose archive hung](hung-archive-slows-backfill.md)
 - [A backup whose disk had hung looked well everywhere](hung-backup-disk-looks-well.md)
 - [A peer that had rebooted voided another's witness](ignorant-peer-voids-witness.md)
+- [Open: a late link from an earlier life voids a good witness](late-link-voids-witness.md)
 - [An outdated keeper sealed a pledge that a former holder still had](outdated-keeper-seals-a-pledge.md)
 - [An old copy of a folder passed for the current one](known-01-old-copy.md)
 - [Damage in a journal's last second passed for a torn write](known-02-last-second.md)

@@ -5,6 +5,7 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -179,6 +180,28 @@ final class WitnessTest extends Scenario {
 
         runUntilLogged(north, "goes on by its witness, which west confirms");
         trade(north, 1);
+    }
+
+    @Test
+    @KnownBug("late-link-voids-witness")
+    void aLateLinkFromAnEarlierLifeDoesNotVoidIt() {
+        // South accepts a dial, and then a cut holds North's first words on it.
+        network.block(Site.SOUTH.ordinal(), Site.NORTH.ordinal());
+        runUntilLogged(north, "drops the link to south");
+        world.runFor(200 * MS);
+        network.block(Site.NORTH.ordinal(), Site.SOUTH.ordinal());
+        network.unblock(Site.SOUTH.ordinal(), Site.NORTH.ordinal());
+        world.runFor(3 * SECOND);
+        restartProcessWith(north, FakeDisk::wipe);
+        network.heal();
+        runUntilLogged(north, "has caught up");
+
+        north.kill();
+        isolate(west);
+        world.runFor(2 * SECOND);
+        north.startIfDown();
+
+        trade(south, 1);
     }
 
     @Test
