@@ -369,6 +369,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [An emptied replica kept fetching from a peer whose archive hung](hung-archive-slows-backfill.md)
 - [A backup whose disk had hung looked well everywhere](hung-backup-disk-looks-well.md)
 - [A peer that had rebooted voided another's witness](ignorant-peer-voids-witness.md)
+- [Queries' rounds buried a vote on a narrow link](rounds-bury-a-vote.md)
 - [Open: a late link from an earlier life voids a good witness](late-link-voids-witness.md)
 - [An outdated keeper sealed a pledge that a former holder still had](outdated-keeper-seals-a-pledge.md)
 - [An old copy of a folder passed for the current one](known-01-old-copy.md)
@@ -388,7 +389,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [Of two replicas that differed, the slower one could forget it](one-of-two-forgets-dispute.md)
 - [A restart forgot an absent replica's capacity](restart-forgets-absent-capacity.md)
 - [After a restore, a sound cursor at the backup's end was refused](restore-refuses-sound-cursor.md) †
-- [After a `resume`, a cursor is refused for a report that the new era gave it](kept-end-refuses-own-reader.md) †
+- [Open: after a `resume`, a cursor is refused for a report that the new era gave it](kept-end-refuses-own-reader.md) †
 - [A restore or `resume` without `eras/` repeated an era](restore-repeats-an-era.md)
 - [A second `resume` could begin no new era](resume-keeps-old-era.md) †
 - [After a `resume` from a deposed primary's journal, a void cursor passed](resume-revives-deposed-tail.md)
