@@ -156,3 +156,9 @@ The manual promises a reduce no least time, and lets any request that has waited
 The cancels got that after 1.4 to 1.6 s, as one does that is still unsent at its deadline. Cancels have [credit of their own](credit.md), and leave new orders an eighth of what is released, so another session's order can pass one that waits. Its own connection's can't.
 The two runs shed 17 of 49,377 cancels at their first attempt, and 3,682 of 102,816 orders. So cancels came first on the whole, but not in every pair. The check allows no shed cancel, which holds only for a venue that can take all of its cancels.
 Neither check was changed, so both will fail again on such a machine.
+
+## Beside a spike, on a quiet machine
+
+Seed 990278 ran on cc7600e5, beside 400,000 actions a second, and drew `pause-engine`, `kill-all`, `overload` and `old-disk`. Its 131,997 actions kept every promise about losses, order and outcomes, and the slowest answer took 1.88 s.
+It failed three checks. Three resubmissions of an acked FIX order were shed without a lookup, three cancels from West were shed, and the background load ended with 256,194 rows unresolved.
+All three followed `kill-all`, when [a backlog of cancels kept the venue overloaded](bugs/backlog-of-cancels-drains-slowly.md). The first two were not traced.

@@ -136,3 +136,8 @@ the clock behind the gateway's 1.5 s limit, so `Unknown` came after 2.3 s; only 
 | 4 | The other replicas refuse an old epoch, and only final entries are matched. | `TakeoverTest` |
 | 5 | Every queue has a limit in size and in age. | `AvailabilityTest`, `AnswersTest` |
 | 6 | No safety rule uses a clock, a node catches up before it answers, and a second site confirms each query. | `RestartTest`, `WitnessTest`, `PledgeSafetyTest`, `StorageTest`, `FreshQueriesTest` |
+
+## 20,000 seeds for 0.5.0
+
+Seeds 500,001 to 520,000 ran on 772e6219, nine in ten with binary clients and the rest with text. Three failed, none with a loss: [one is fixed](bugs/rounds-bury-a-vote.md), and [a halt](bugs/late-link-voids-witness.md) and [a needless refusal](bugs/kept-end-refuses-own-reader.md) are open.
+CI's few hundred seeds had shown none of them. After the release's last fixes, 2,000 more passed.

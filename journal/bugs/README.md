@@ -314,6 +314,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [At a first start, the gateways' offers of the directory saturated the sequencers](seed-offers-fill-the-sequencer.md)
 - [With thousands of sessions, a gateway stopped when it first heard a shard](many-sessions-drop-links.md)
 - [A session got four times its rate limit](rate-limit-for-each-interface.md)
+- [Open: a backlog of cancels keeps an overload going](backlog-of-cancels-drains-slowly.md)
 - [After two or three days, a spike's random IDs were rejected](aged-index-rejects-orders.md)
 - [One firm's resubmissions of archived IDs shut other firms out](archived-resubmissions-block-others.md)
 - [A lookup of an archived order with very many fills never ended](archived-sweep-never-answered.md)
