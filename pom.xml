@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>halyard</groupId>
   <artifactId>halyard</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A matching backend that acks an order once it is safe in two sites.</description>
 

@@ -15,7 +15,7 @@
     <dependency>
       <groupId>halyard</groupId>
       <artifactId>halyard-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
   </dependencies>
 

@@ -92,7 +92,7 @@ public final class FeatureLevel {
     public static final int OLDEST_PEER = 8;
 
     /** The highest that this release knows. It is also the version in the header of each frame between nodes. */
-    public static final int CURRENT = 8;
+    public static final int CURRENT = 9;
 
     private FeatureLevel() {}
 
