@@ -78,16 +78,16 @@ class Client:
         endpoints = [Endpoint.parse(url) for url in gateways]
         tls = ssl.create_default_context(cadata=Path(ca_file).read_text("utf-8-sig") if ca_file else None)
         self._session = Session(endpoints, tls, logon, silence_s, patience_s, retry_rejected)
-        reports = self._session.reports
+        reports, saves = self._session.reports, self._session.save_points
         if on_report is not None:
-            reports.on_report = checked("on_report", on_report, must_finish=on_save is not None)
+            reports.on_report = checked("on_report", on_report, saves, must_finish=on_save is not None)
         if on_restatement is None and on_save is not None:
             on_restatement = stop_at_a_bust
         if on_restatement is not None:
-            reports.on_restatement = checked("on_restatement", on_restatement, must_finish=on_save is not None)
+            reports.on_restatement = checked("on_restatement", on_restatement, saves, must_finish=on_save is not None)
         if on_save is not None:
-            save = checked("on_save", on_save, must_finish=True)
-            self._session.save_points.on_save = lambda: save(self._session.save(reports))
+            save = checked("on_save", on_save, saves, must_finish=True)
+            saves.on_save = lambda: save(self._session.save(reports))
         if resume_from:
             saved = json.loads(resume_from)
             logon["venue_id"] = saved["venue_id"]
@@ -219,9 +219,10 @@ class Client:
         on_notice: Callable[[Notice], object] | None = None,
     ) -> None:
         """Follows the public feed, in place of any earlier subscription. No instruments means all."""
-        on_status = None if on_status is None else checked("on_status", on_status)
-        on_notice = None if on_notice is None else checked("on_notice", on_notice)
-        feed = Feed(instruments, checked("listener", listener), on_status, on_notice)
+        saves = self._session.save_points
+        on_status = None if on_status is None else checked("on_status", on_status, saves)
+        on_notice = None if on_notice is None else checked("on_notice", on_notice, saves)
+        feed = Feed(instruments, checked("listener", listener, saves), on_status, on_notice)
         for symbol in instruments:
             if self._listing.shard_of(symbol) is None:
                 await self.instrument(symbol)
@@ -268,9 +269,9 @@ class Client:
     async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:
         return await self._send({"type": kind, **fields})
 
-    async def _send(self, request: Json, before_resend: Callable[[], None] = lambda: None) -> list[Json]:
+    async def _send(self, request: Json, before_send: Callable[[], None] = lambda: None) -> list[Json]:
         async with self._query_limit(request["client_id"] if request["type"] == "change_risk" else None):
-            return await self._session.ask(request, before_resend)
+            return await self._session.ask(request, before_send)
 
     @contextlib.asynccontextmanager
     async def _query_limit(self, client_id: str | None = None) -> AsyncIterator[None]:

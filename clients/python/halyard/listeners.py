@@ -8,11 +8,14 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from .errors import Refused
+from .saves import SavePoints
 
 _T = TypeVar("_T")
 
 
-def checked(name: str, listener: Callable[[_T], object], must_finish: bool = False) -> Callable[[_T], None]:
+def checked(
+    name: str, listener: Callable[[_T], object], save_points: SavePoints, must_finish: bool = False
+) -> Callable[[_T], None]:
     """A listener may start a task and return it, unless it must finish because cursors are saved behind it."""
     if not callable(listener) or _never_runs(listener) or _never_runs(type(listener).__call__):
         raise TypeError(f"{name} must be a plain function, since a listener is neither awaited nor iterated")
@@ -21,7 +24,10 @@ def checked(name: str, listener: Callable[[_T], object], must_finish: bool = Fal
         try:
             if (result := listener(message)) is not None:
                 _require_done(result, must_finish)
-        except Exception as problem:  # Its own OSError must not pass for a broken connection.
+        except BaseException as problem:  # Its own OSError must not pass for a broken connection.
+            save_points.end()  # A save would commit what it has half written.
+            if not isinstance(problem, Exception):
+                raise
             logging.getLogger("halyard").exception("%s failed, so the client stops", name)
             raise Refused(f"the listener {name} failed with {problem!r}") from problem
 

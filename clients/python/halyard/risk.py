@@ -1,10 +1,11 @@
 """A firm's own risk limits, blocks and market-maker protection."""
 
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from typing import Protocol
 
 from .amounts import Amount, limits
-from .errors import Unanswered
+from .errors import Invalid, Rejected, Unanswered
 from .ids import new_id, wide_tag
 from .messages import AccountRisk, Json, decode
 
@@ -14,7 +15,16 @@ _Control = tuple[str, str, str]
 
 
 class Ask(Protocol):
-    def __call__(self, request: Json, before_resend: Callable[[], None] = ...) -> Awaitable[list[Json]]: ...
+    def __call__(self, request: Json, before_send: Callable[[], None] = ...) -> Awaitable[list[Json]]: ...
+
+
+@dataclass(eq=False)
+class _Change:
+    control: _Control
+    asked: Json
+    attempts: int = 0
+    # A later call, which it would undo, has been sent.
+    is_overtaken: bool = False
 
 
 class Risk:
@@ -22,8 +32,8 @@ class Risk:
 
     def __init__(self, ask: Ask) -> None:
         self._ask = ask
-        # For each open call, what later calls have asked of its control.
-        self._followers: dict[object, tuple[_Control, list[Json]]] = {}
+        # In the order of the calls.
+        self._open: list[_Change] = []
 
     async def of(self, account: int, instrument: str) -> AccountRisk:
         return decode(AccountRisk, (await self._ask({"type": "risk", "account": account, "instrument": instrument}))[0])
@@ -72,21 +82,25 @@ class Risk:
         self, change: str, account: int | None, instrument: str | None, client_id: str | None, terms: Json
     ) -> bool:
         request = terms | {"type": "change_risk", "change": change, "account": account, "instrument": instrument}
-        request["client_id"] = new_id() if client_id is None else client_id
+        request["client_id"] = own_id = new_id() if client_id is None else client_id
         request["attempt_tag"] = wide_tag()
         control = _CONTROLS.get(change, change), str(account), (instrument or "").upper()
-        asked, followers, call = terms | {"change": change}, list[Json](), object()
-        for other_control, others_followers in self._followers.values():
-            if other_control == control:
-                others_followers.append(asked)
-
-        def require_nothing_to_undo() -> None:
-            if any(later != asked for later in followers):
-                reason = "it may have been made, and sending it again could undo a later change"
-                raise Unanswered(reason, str(request["client_id"]))
-
-        self._followers[call] = control, followers
+        call = _Change(control, terms | {"change": change})
+        self._open.append(call)
         try:
-            return not (await self._ask(request, require_nothing_to_undo))[0]["repeat"]
+            return not (await self._ask(request, lambda: self._before_send(call, own_id)))[0]["repeat"]
+        except Invalid as problem:
+            if call.attempts > 1:  # That says nothing of an earlier attempt.
+                raise Unanswered(str(problem), own_id) from None
+            raise
         finally:
-            del self._followers[call]
+            self._open.remove(call)
+
+    def _before_send(self, call: _Change, client_id: str) -> None:
+        if call.is_overtaken and call.attempts:
+            raise Unanswered("it may have been made, and sending it again could undo a later change", client_id)
+        if call.is_overtaken:
+            raise Rejected("unreachable", client_id)
+        call.attempts += 1
+        for earlier in self._open[: self._open.index(call)]:
+            earlier.is_overtaken |= earlier.control == call.control and earlier.asked != call.asked

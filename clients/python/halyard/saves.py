@@ -22,11 +22,7 @@ class SavePoints:
     def save_if_due(self) -> None:
         if self.on_save and self._is_due and not self._has_ended:
             self._is_due, self._saved_at = False, time.monotonic()
-            try:
-                self.on_save()
-            except BaseException:
-                self.end()
-                raise
+            self.on_save()
 
     def require_saved(self) -> None:
         """For a call that has its answer. It runs again only once the save that covers it is done or has failed."""

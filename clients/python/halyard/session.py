@@ -164,16 +164,16 @@ class Session:
         self._on_busy(self._socket)
         return number
 
-    async def ask(self, request: Json, before_resend: Callable[[], None] = lambda: None) -> list[Json]:
-        """Sends a request that is safe to repeat, until it is answered or before_resend raises."""
+    async def ask(self, request: Json, before_send: Callable[[], None] = lambda: None) -> list[Json]:
+        """Sends a request that is safe to repeat, until it is answered or before_send raises."""
         pause = pauses()
         while True:
+            await self.wait_until(lambda: True)
+            before_send()
             parts, retry_after_s = await self._ask_once(request)
             if parts:
                 return parts
             await asyncio.sleep(max(retry_after_s, next(pause)))
-            await self.wait_until(lambda: True)
-            before_resend()
 
     def follow(self, feed: Feed) -> None:
         require_sendable(json.dumps(feed.restart()))
@@ -380,7 +380,7 @@ class Session:
         try:
             self.reports.on_message(message)
         except BaseException:
-            self.save_points.end()  # The cursors may cover a report that its listener didn't take.
+            self.save_points.end()  # The cursors may cover a report that couldn't be decoded.
             raise
 
     def _on_heartbeat(self, shards: list[Json], feed: Feed | None) -> None:

@@ -72,6 +72,29 @@ class ListenersTest(unittest.IsolatedAsyncioTestCase):
 
                 self.assertEqual(json.loads(saved[-1])["cursors"][0]["report_number"], 0)
 
+    async def test_no_save_follows_the_failure_of_a_feeds_listener(self) -> None:
+        heard: list[str] = []
+
+        def fail(message: object) -> None:
+            heard.append("failure")
+            raise LookupError
+
+        place = {"shard": 0, "era": 0, "position": "1"}
+        fill = place | {"type": "fill", "report_number": 1, "repeat": False, "maker": True}
+        for name, kind in (("listener", "update"), ("on_status", "status_change"), ("on_notice", "notice")):
+            self.gateway.on_request = lambda request: self.gateway.send(request | {"type": "subscribed"})
+            async with self.client(on_save=lambda cursors: heard.append("save")) as client:
+                listeners: dict[str, Any] = {"listener": print, name: fail}
+                await client.subscribe(["X"], **listeners)
+                await client.instruments()
+                news = place | {"type": kind, "instrument": "X", "sequence": "1", "events": [], "last": True}
+                peer = self.gateway.sessions[-1]
+                peer.writer.write(peer.encode(fill) + peer.encode(news))
+                with self.assertLogs("halyard", "ERROR"), self.assertRaisesRegex(Refused, name):
+                    await asyncio.wait_for(client.wait_until_stopped(), 10)
+
+            self.assertEqual(heard[-1], "failure")
+
     async def test_no_cursor_is_saved_past_a_bust_that_nobody_hears(self) -> None:
         saved: list[str] = []
         async with self.client(on_save=saved.append) as client:

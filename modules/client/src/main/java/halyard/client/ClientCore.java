@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.LangUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +117,7 @@ public final class ClientCore implements Duty {
      * @throws IllegalArgumentException if it is malformed
      */
     public void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
-        requireNo(cancel.problem());
+        requireSendable(cancel);
         if (begins(reply)) {
             submissions.endIntermission();
             queries.massCancel(cancel, reply);
@@ -272,8 +273,8 @@ public final class ClientCore implements Duty {
         try {
             savePoints.saveIfDue();
             return closed ? tellRefusals(nowNs) : takeTurn(nowNs);
-        } catch (RuntimeException e) {
-            stopAlone(e);
+        } catch (Throwable thrown) {
+            stopAlone(thrown);
             return nowNs;
         }
     }
@@ -334,6 +335,12 @@ public final class ClientCore implements Duty {
 
     private boolean maySendFor(int instrument) {
         return hasCursorFor(instrument) && !listing.isUnconfirmed(instrument);
+    }
+
+    /** Only a gateway narrows a mass cancel to a range. The protocol has no field for one, so it would reach every account. */
+    static void requireSendable(MassCancel cancel) {
+        requireNo(cancel.problem());
+        requireNo(cancel.sparesAccounts() ? "a client can't give a range of accounts; cancel each account's" : null);
     }
 
     private static void requireNo(@Nullable String problem) {
@@ -398,13 +405,15 @@ public final class ClientCore implements Duty {
         }
     }
 
-    /** In a group, an exception ends this session and not the loop. */
-    private void stopAlone(RuntimeException cause) {
+    /** In a group, whatever a listener throws ends this session and not the loop. */
+    private void stopAlone(Throwable cause) {
         savePoints.end(); // The cursors may cover a report that its listener didn't take.
         if (!isInGroup) {
-            throw cause;
+            LangUtil.rethrowUnchecked(cause);
         }
-        loop.survive("stopped session " + settings.session(), cause);
+        loop.survive(
+                "stopped session " + settings.session(),
+                cause instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(cause));
         if (!closed) {
             closed = true;
             finder.close();
@@ -469,7 +478,7 @@ public final class ClientCore implements Duty {
         }
 
         @Override
-        public void onThrown(RuntimeException cause) {
+        public void onThrown(Throwable cause) {
             stopAlone(cause);
         }
 

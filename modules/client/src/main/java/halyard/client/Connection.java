@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.agrona.LangUtil;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,8 +75,8 @@ final class Connection implements LinkHandler {
         default void onNews() {}
 
         /** One of the other calls threw this while the loop was handing over a frame or a close. */
-        default void onThrown(RuntimeException cause) {
-            throw cause;
+        default void onThrown(Throwable cause) {
+            LangUtil.rethrowUnchecked(cause);
         }
 
         default void onOpen(Connection connection) {}
@@ -344,8 +345,8 @@ final class Connection implements LinkHandler {
             read(frame, length);
         } catch (MalformedDataException e) {
             endFromLoop(Disconnect.Cause.FAULTY, String.valueOf(e.getMessage()));
-        } catch (RuntimeException e) {
-            owner.onThrown(e);
+        } catch (Throwable thrown) {
+            owner.onThrown(thrown);
         }
         pingIfLate();
     }
@@ -363,8 +364,8 @@ final class Connection implements LinkHandler {
     private void endFromLoop(Disconnect.Cause cause, String reason) {
         try {
             end(cause, reason);
-        } catch (RuntimeException e) {
-            owner.onThrown(e);
+        } catch (Throwable thrown) {
+            owner.onThrown(thrown);
         }
     }
 

@@ -126,7 +126,7 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     @Override
-    public void onThrown(RuntimeException cause) {
+    public void onThrown(Throwable cause) {
         session.onThrown(cause);
     }
 

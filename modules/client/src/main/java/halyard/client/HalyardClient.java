@@ -142,10 +142,7 @@ public final class HalyardClient implements AutoCloseable {
      * @throws IllegalArgumentException if it is malformed
      */
     public CompletableFuture<MassCancelResult> massCancel(MassCancel cancel) {
-        String problem = cancel.problem();
-        if (problem != null) {
-            throw new IllegalArgumentException(problem);
-        }
+        ClientCore.requireSendable(cancel);
         int limit = Submissions.limitFor(ActionKind.CANCEL, settings.window()) + 1;
         return call(limit, (Call<MassCancelResult> call) -> core.massCancel(cancel, call));
     }

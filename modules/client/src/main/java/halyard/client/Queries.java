@@ -240,7 +240,10 @@ final class Queries {
         owedSinceNs.remove(request);
         Query<?> query = find(request);
         if (query != null) {
-            query.fail(Failure.invalid(reason));
+            query.fail(
+                    query.inDoubt && query.changesTheVenue()
+                            ? new Failure(Failure.Kind.UNKNOWN, null, reason)
+                            : Failure.invalid(reason));
         }
     }
 
@@ -371,6 +374,10 @@ final class Queries {
             return false;
         }
 
+        boolean changesTheVenue() {
+            return false;
+        }
+
         void close() {
             open.remove(this);
         }
@@ -471,6 +478,11 @@ final class Queries {
         }
 
         @Override
+        boolean changesTheVenue() {
+            return true;
+        }
+
+        @Override
         Failure unanswered() {
             String advice = overtaken ? "sending it again could undo a later one" : "send it again";
             return inDoubt || request != 0
@@ -498,6 +510,11 @@ final class Queries {
         @Override
         boolean isOvertaken() {
             return sweep.overtaken;
+        }
+
+        @Override
+        boolean changesTheVenue() {
+            return true;
         }
 
         @Override

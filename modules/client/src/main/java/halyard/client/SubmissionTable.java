@@ -63,14 +63,17 @@ final class SubmissionTable {
         return submission;
     }
 
-    /** The oldest open submission past {@code afterSerial} and up to {@code lastSerial} that has been sent with the ack's ID, and gets no better answer. */
+    /**
+     * The oldest open submission past {@code afterSerial} and up to {@code lastSerial} that has been sent with the ack's ID, and gets no
+     * better answer. One with the ack's tag can't wait for a better one: the report never comes again, and a barrier would call it lost.
+     */
     @Nullable
     Submission answeredBy(Ack ack, long afterSerial, long lastSerial) {
         long hash = ack.clientId.quickHash(seed, ack.account, ack.instrument);
         Submission first = null;
         for (Submission other = at(chains.first((int) hash)); other != null; other = after(other)) {
             if (other.wasSent
-                    && (other.inDoubt || !ack.isEarlier)
+                    && (other.inDoubt || !ack.isEarlier || ack.attemptTag == other.action.attemptTag)
                     && other.serial > afterSerial
                     && other.serial <= (first == null ? lastSerial : first.serial)
                     && other.hasId(hash, ack.account, ack.instrument, ack.clientId)) {

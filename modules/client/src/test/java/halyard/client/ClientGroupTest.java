@@ -2,6 +2,7 @@ package halyard.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.FakeLoop;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.RiskChange;
@@ -46,6 +47,23 @@ class ClientGroupTest {
 
         assertThat(scene.refusal).isNotNull();
         assertThat(failures).containsExactly(Failure.CLOSED, Failure.CLOSED);
+    }
+
+    @Test
+    void aListenersErrorStopsOnlyItsSession() {
+        ((FakeLoop) scene.loop).onSurvival(cause -> {});
+        scene.onAnswer = () -> {
+            throw new AssertionError("the listener's own");
+        };
+        scene.order("a");
+        scene.run(1);
+        scene.north.ack(scene.north.last());
+        scene.run(1);
+        ClientCore other = scene.addClient(2);
+        scene.run(100);
+
+        assertThat(scene.refusal).contains("the listener's own");
+        assertThat(other.isReady()).isTrue();
     }
 
     @Test

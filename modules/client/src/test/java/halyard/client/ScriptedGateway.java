@@ -9,6 +9,7 @@ import halyard.clientprotocol.sbe.CauseCode;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseEncoder;
 import halyard.clientprotocol.sbe.CutEncoder;
+import halyard.clientprotocol.sbe.EarlierEncoder;
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.clientprotocol.sbe.FeedHeartbeatEncoder;
 import halyard.clientprotocol.sbe.FeedUpdateEncoder;
@@ -282,6 +283,12 @@ final class ScriptedGateway implements Duty {
     void original() {
         session.commit(
                 new OriginalEncoder().wrapAndApplyHeader(claim(), 0, header).limit());
+    }
+
+    /** The next ack is a report that the gateway matches to no attempt. */
+    void earlier() {
+        session.commit(
+                new EarlierEncoder().wrapAndApplyHeader(claim(), 0, header).limit());
     }
 
     void ack(Attempt attempt) {

@@ -45,7 +45,7 @@ public record MassCancel(
         this(scope, target, instrument, id, 1, Integer.MAX_VALUE, 0);
     }
 
-    /** For a firm that has lost some of its accounts, whose orders must rest. */
+    /** For a firm that has lost some of its accounts, whose orders must rest. Only its gateway can ask for that. */
     public MassCancel within(int first, int last) {
         return new MassCancel(scope, target, instrument, id, first, last, mark);
     }
@@ -151,7 +151,7 @@ public record MassCancel(
         }
     }
 
-    private boolean sparesAccounts() {
+    public boolean sparesAccounts() {
         return firstAccount != 1 || lastAccount != Integer.MAX_VALUE;
     }
 
