@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What releases stored of every order type, timer, guard and FIX mark. See src/test/releases/store-market. */
 @ParameterizedClass
-@ValueSource(strings = {"0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
 class ReleasedMarketTest {
     @TempDir
     Path folder = Path.of("");

@@ -20,7 +20,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReleasedVenueTest extends OnAReleasedVenue {
     /** The first release stored no operator's name. */
     @ParameterizedTest
-    @CsvSource({"0.1.0, ''", "7131027, operator", "0.2.0, operator", "0.3.0, operator", "0.4.0, operator"})
+    @CsvSource({
+        "0.1.0, ''",
+        "7131027, operator",
+        "0.2.0, operator",
+        "0.3.0, operator",
+        "0.4.0, operator",
+        "0.5.0, operator"
+    })
     void aReleasesVenueOpensWhole(String release, String operator) throws IOException, InterruptedException {
         unpack(release);
         List<String> expected = Files.readAllLines(folder.resolve("expected.txt"));
