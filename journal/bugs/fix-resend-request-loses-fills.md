@@ -14,7 +14,7 @@ A ResendRequest gets a Logout in place of its gap fill, so the client asks again
 
 **Cost.** A few bytes in each mark. An engine that has lost messages which it confirmed gets that whole connection's reports again, and without NextExpectedMsgSeqNum logs on once more.
 
-**Still open.** If the gateway dies and the next logon resets the numbers, the journal and that logon are the same as after a true receipt. Only replaying a whole connection at every reset would be safe.
+**What 0.5.0 left,** and [revocable reports](../revocable-reports.md) have since ended for all but very late withdrawals. If the gateway dies and the next logon resets the numbers, the journal and that logon are the same as after a true receipt. Only replaying a whole connection at every reset would be safe.
 A shard that is away for all of the next connection misses the evidence too. That now loses nothing, since [a shard that has missed a logon](../one-holder.md#fixs-marks) doubts its mark anyway.
 
 No design can both keep these reports and trust a receipt. Take two runs that differ only in a ResendRequest, which the gateway reads just before it dies. Nothing else has seen it, and a reset logon says nothing of what was read.
@@ -27,4 +27,4 @@ A Reject that the old gateway had dealt with just before its last receipt is ask
 
 The proof does hold if the next logon resets the numbers, or if the engine fills the Reject's place with a gap fill: that looks the same as a lost Heartbeat.
 
-**Test.** `ReceiptsTest.aReceiptIsTakenBackThoughItsConnectionEndsWhileItIsWritten`, and the five that follow it, of which the last is expected to fail. `soIsOneThatAnEarlierConnectionHadConfirmed` has the late Reject.
+**Test.** `ReceiptsTest.aReceiptIsTakenBackThoughItsConnectionEndsWhileItIsWritten`, and the six that follow it. `soIsOneThatAnEarlierConnectionHadConfirmed` has the late Reject.

@@ -7,15 +7,17 @@ import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Nothing counts as received that the session's present client didn't get. */
 class ReceiptsTest extends SharedVenue {
@@ -143,24 +145,86 @@ class ReceiptsTest extends SharedVenue {
         }
     }
 
+    /** The withdrawal dies with its gateway, and the next logon says nothing of it. */
     @Test
-    @KnownBug(value = "fix-resend-request-loses-fills", race = true)
     void aLogonThatResetsTheNumbersGetsTheFillToo() {
         String symbol = venue().newSymbol();
         int session = sessionWithABid(symbol);
         try (var client = logOn(WEST, session, "HALYARD")) {
             sell(symbol);
-            Received fill = client.next().has("150=F");
-            client.send("35=0|112=" + client.nextOfAnyType().has("35=1").get(112));
-            RawClient.pause(500); // The mark is journaled.
+            confirmAndLetItBeJournaled(client);
             venue().restartGateway(WEST);
-            client.send("35=2|16=0|7=" + fill.get(34));
         } finally {
             venue().trader(WEST).close();
         }
 
-        try (var client = logOn(SOUTH, session, "HALYARD")) {
-            client.ask(order("behind-any-replay", 1, symbol, "buy", "1", "5")).has("150=F");
+        requireFillAtNextLogon(session, "HALYARD");
+    }
+
+    @Test
+    void soDoesOneThatFillsOverARejectWhichWasLostOnItsWay() {
+        String symbol = venue().newSymbol();
+        var broken = logOn(NORTH, sessionWithABid(symbol), "HALYARD");
+        sell(symbol);
+        confirmAndLetItBeJournaled(broken);
+        broken.close();
+        broken.number++;
+
+        try (var client = goOn(broken, "|789=999")) {
+            client.send("35=4|36=" + (client.number + 1));
+            skipTo(client, 150, "F").has("11=bid|97=Y");
+        }
+    }
+
+    private static void confirmAndLetItBeJournaled(RawClient client) {
+        client.next().has("150=F");
+        client.send("35=0|112=" + client.nextOfAnyType().has("35=1").get(112));
+        client.expectNothingMore();
+        RawClient.pause(500);
+    }
+
+    /** The engine has stored mass cancels 1 to 19 before its Logon, and the last series' mark has a number among them. */
+    @ParameterizedTest
+    @CsvSource({"1, true, false", "2, true, false", "1, false, false", "1, false, true"})
+    void aNewSeriesIsAskedForFromItsFirstMessage(int expected, boolean saysExpected, boolean resendsBeforeItAsks) {
+        RawClient yesterday = confirmAFill().client;
+        yesterday = goOn(yesterday, "|789=999");
+        yesterday.send("35=4|36=" + (yesterday.number + 1));
+        yesterday.ask("35=q|530=7|11=old-" + yesterday.session).has("35=r");
+        yesterday.logOut();
+        yesterday.number = 20;
+
+        try (var client = goOn(yesterday, saysExpected ? "|789=" + expected : "")) {
+            client.clock = () -> "20270106-06:00:00.000";
+            if (!saysExpected) {
+                long asked = Long.parseLong(skipTo(client, 35, "2").get(7));
+                assertThat(asked).isBetween(2L, 19L);
+                if (resendsBeforeItAsks) {
+                    resendMassCancels(client, asked);
+                }
+                client.number = 21;
+                client.send("35=2|16=0|7=1");
+            }
+            resendMassCancels(client, 1);
+            client.send("35=4|43=Y|123=Y|36=22");
+            client.number = 22;
+            client.send("35=1|112=end");
+
+            List<String> answered = new ArrayList<>();
+            for (boolean hasEnded = false; !hasEnded || answered.size() < 19; ) {
+                Received next = client.next();
+                hasEnded |= next.get(112).equals("end");
+                if (next.get(35).equals("j") && next.get(43).isEmpty()) {
+                    answered.add(next.get(379));
+                }
+            }
+            assertThat(answered).doesNotHaveDuplicates().contains("new-1", "new-19");
+        }
+    }
+
+    private static void resendMassCancels(RawClient client, long first) {
+        for (client.number = first; client.number < 20; ) {
+            client.send("35=q|43=Y|122=20270106-06:00:00.000|530=7|11=new-" + client.number);
         }
     }
 
@@ -227,6 +291,39 @@ class ReceiptsTest extends SharedVenue {
         client.logOut();
 
         requireFillAtNextLogon(session, "HALYARD");
+    }
+
+    static Stream<String> flawedRejects() {
+        return Stream.of(
+                "35=j|372=8|380=0|45=%s|58=" + "x".repeat(600),
+                "35=j|58=" + "x".repeat(9000) + "|372=8|380=0|45=%s",
+                "35=3" + "|58=x".repeat(200) + "|45=%s",
+                "35=j|372=8|380=0|58=line|feed|45=%s",
+                "35=j|372=|380=0|45=%s",
+                "35=j|372=8|380=0|45=%s|57=");
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("flawedRejects")
+    void aRejectCountsWhateverItsFlawsAndGetsNoAnswer(String reject) {
+        String symbol = venue().newSymbol();
+        var client = logOn(NORTH, sessionWithABid(symbol), "HALYARD");
+        sell(symbol);
+
+        client.send(reject.formatted(client.next().has("150=F").get(34)));
+        client.logOut();
+
+        requireFillAtNextLogon(client.session, "HALYARD");
+    }
+
+    /** A Logout waits for the same requests as a receipt does. */
+    @ParameterizedTest
+    @CsvSource({"35=e|324=s|263=0|55=S2, f", "35=x|320=l|559=4, y"})
+    void aQuestionAboutInstrumentsIsOpenUntilItsAnswer(String question, String answer) {
+        try (var client = venue().trader(NORTH)) {
+            client.sendBytes(client.frame(question) + client.frame("35=5"));
+            client.next().has("35=" + answer);
+        }
     }
 
     /** The Reject died with its gateway, and the engine sends it again as it is asked to. */

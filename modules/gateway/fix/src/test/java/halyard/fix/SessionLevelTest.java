@@ -73,6 +73,24 @@ class SessionLevelTest extends SharedVenue {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"4000, 0", "900000, 0", "900000, 9000", "20000, 9000"})
+    void aBodyLengthThatIsTooGreatSwallowsNoLaterMessage(int claimed, int padding) {
+        try (var client = venue().trader(NORTH)) {
+            String wrong = client.frame("35=0|58=" + "x".repeat(padding)).replaceFirst("9=\\d+", "9=" + claimed);
+            client.sendBytes(wrong + client.frame("35=1|112=behind"));
+
+            if (padding == 0) {
+                client.next().has("35=2|7=2");
+                client.number = 2;
+                client.send("35=4|43=Y|123=Y|36=3");
+            } else {
+                client.next().has("35=3").says("over the limit");
+            }
+            client.next().has("35=0|112=behind");
+        }
+    }
+
     @Test
     void aDuplicateIsIgnoredAndANumberTooLowEndsTheSession() {
         try (var client = venue().trader(NORTH)) {

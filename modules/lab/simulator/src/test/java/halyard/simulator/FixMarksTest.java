@@ -13,6 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Whose receipts count, when a logon has missed a shard or was given up. */
 final class FixMarksTest extends FixScenario {
     private static final long HOUR_MICROS = 3_600_000_000L;
+    /** A confirmed report comes again if its connection breaks sooner. */
+    private static final int REVOCABLE_MS = 11_000;
 
     private final List<FixReader> speaking = new ArrayList<>();
 
@@ -39,6 +41,7 @@ final class FixMarksTest extends FixScenario {
         serveFix(Site.SOUTH);
         speak(logOn(Site.NORTH, ""));
         report("confirmed", 1);
+        pass(REVOCABLE_MS);
         setShardRunning(1, false);
         FixReader next = logOn(Site.SOUTH, "");
         setShardRunning(1, true);
@@ -51,6 +54,7 @@ final class FixMarksTest extends FixScenario {
     void aLogonThatNeverSpeaksEndsNoConnectionAndLosesNoReport() {
         FixReader live = speak(logOn(Site.SOUTH, ""));
         report("confirmed", 0);
+        pass(REVOCABLE_MS);
         logOn(Site.NORTH, "");
         report("owed", 0);
         pass(10_000);

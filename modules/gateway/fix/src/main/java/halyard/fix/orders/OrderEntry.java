@@ -102,16 +102,16 @@ public final class OrderEntry extends QuietClient {
         invalidRequests = new InvalidRequests(context, session, requests, refusals);
         writer = new ReportWriter(context);
         reports = new Reports(context, orders, writer);
-        lists = new SecurityLists(context, session, refusals);
-        statuses = new SecurityStatuses(context, session, refusals);
+        lists = new SecurityLists(context, session, requests, refusals);
+        statuses = new SecurityStatuses(context, session, requests, refusals);
         risk = new RiskMessages(context, session, requests, reader, refusals);
         quotes = new MassQuotes(risk, marks);
     }
 
     public void onRequest(Message message, long number, Deadline deadline) {
         switch (MsgType.of(message)) {
-            case MsgType.SECURITY_LIST_REQUEST -> lists.onRequest(message, number, deadline.answerByNs());
-            case MsgType.SECURITY_STATUS_REQUEST -> statuses.onRequest(message, number, deadline.answerByNs());
+            case MsgType.SECURITY_LIST_REQUEST -> lists.onRequest(message, number, deadline);
+            case MsgType.SECURITY_STATUS_REQUEST -> statuses.onRequest(message, number, deadline);
             default -> onOrderRequest(message, number, deadline);
         }
     }

@@ -53,7 +53,7 @@ public final class Refusals {
 
     void unsupported(Message message, long number, String reason) {
         CharSequence type = Fields.required(message, Tag.MSG_TYPE);
-        if (!MsgType.isDefined(message)) {
+        if (!MsgType.isDefined(type)) {
             throw new Malformed(Tag.MSG_TYPE, Malformed.INVALID_TYPE, "is no MsgType of FIX 4.4");
         }
         Header.routeBack(message, sender.begin(MsgType.BUSINESS_REJECT))

@@ -6,6 +6,7 @@ import halyard.fix.wire.Fields;
 import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.Instruments;
 import halyard.gateway.session.Session;
 import halyard.orders.RejectCause;
@@ -25,17 +26,22 @@ public final class SecurityLists {
     /** A long list gives way to the session's reports, and to other sessions. */
     private static final int MAX_BACKLOG = 32 << 10;
 
+    /** Stands for the MsgSeqNum of a request where a subscriber is told of a listing. */
+    private static final long UNASKED = 0;
+
     // Values of SecurityRequestResult.
     private static final int VALID = 0;
     private static final int UNSUPPORTED = 1;
     private static final int NONE_FOUND = 2;
 
     private static final class Answer {
+        final long number;
         final String requestId;
         final List<Instrument> instruments;
         int sent;
 
-        Answer(String requestId, List<Instrument> instruments) {
+        Answer(long number, String requestId, List<Instrument> instruments) {
+            this.number = number;
             this.requestId = requestId;
             this.instruments = instruments;
         }
@@ -43,6 +49,7 @@ public final class SecurityLists {
 
     private final SessionContext context;
     private final Session session;
+    private final Requests requests;
     private final Refusals refusals;
     private final Instruments listed;
     private final ArrayDeque<Answer> unfinished = new ArrayDeque<>();
@@ -54,35 +61,40 @@ public final class SecurityLists {
 
     private int turnInForce;
 
-    SecurityLists(SessionContext context, Session session, Refusals refusals) {
+    SecurityLists(SessionContext context, Session session, Requests requests, Refusals refusals) {
+        this.requests = requests;
         this.session = session;
         this.context = context;
         this.refusals = refusals;
         listed = context.core().instruments();
     }
 
-    void onRequest(Message message, long number, long answerByNs) {
+    void onRequest(Message message, long number, Deadline deadline) {
         AllowedTags.check(message, MsgType.SECURITY_LIST_REQUEST);
         String id = Fields.required(message, Tag.SECURITY_REQ_ID).toString();
         char scope = Fields.oneOf(message, Tag.SECURITY_LIST_REQUEST_TYPE, "01234");
         Interest interest = Interest.of(message);
-        Consumer<RejectCause> retry =
-                cause -> refusals.retryQuery(number, MsgType.SECURITY_LIST_REQUEST, id, cause, null);
+        Consumer<RejectCause> retry = cause -> {
+            requests.take(number);
+            refusals.retryQuery(number, MsgType.SECURITY_LIST_REQUEST, id, cause, null);
+        };
         String symbol = scope == '0' ? Fields.required(message, Tag.SYMBOL).toString() : null;
         Instrument one = symbol == null ? null : listed.bySymbol(symbol);
+        long answerByNs = deadline.answerByNs();
+        requests.keepOpen(new Request(number, MsgType.SECURITY_LIST_REQUEST, deadline));
         if (scope != '0' && scope != '4') {
-            sendEmpty(id, UNSUPPORTED);
+            sendEmpty(number, id, UNSUPPORTED);
         } else if (interest == Interest.NO_MORE) {
             turnInForce = ++latestTurn;
             subscription = null;
-            sendEmpty(id, VALID);
+            sendEmpty(number, id, VALID);
         } else if (one != null) {
-            sendNext(new Answer(id, List.of(one)));
+            sendNext(new Answer(number, id, List.of(one)));
         } else if (symbol != null) {
             session.permissions.check(
-                    context.core().names.ofSymbol(symbol), answerByNs, () -> sendEmpty(id, NONE_FOUND), retry);
+                    context.core().names.ofSymbol(symbol), answerByNs, () -> sendEmpty(number, id, NONE_FOUND), retry);
         } else {
-            listAllOnceFresh(id, interest == Interest.CHANGES_TOO, answerByNs, retry);
+            listAllOnceFresh(number, id, interest == Interest.CHANGES_TOO, answerByNs, retry);
         }
     }
 
@@ -92,7 +104,7 @@ public final class SecurityLists {
 
     void advance() {
         if (unfinished.isEmpty() && subscription != null && toldVersion != listed.version()) {
-            queueNews(subscription);
+            queueNews(UNASKED, subscription);
         }
         while (!unfinished.isEmpty() && context.sender().outbox.backlog() < MAX_BACKLOG) {
             Answer answer = unfinished.element();
@@ -103,7 +115,8 @@ public final class SecurityLists {
         }
     }
 
-    private void listAllOnceFresh(String id, boolean subscribes, long answerByNs, Consumer<RejectCause> retry) {
+    private void listAllOnceFresh(
+            long number, String id, boolean subscribes, long answerByNs, Consumer<RejectCause> retry) {
         int turn = subscribes ? ++latestTurn : 0;
         context.core().names.awaitListings(session.firmId(), answerByNs, missingShards -> {
             if (!session.isOpen()) {
@@ -114,35 +127,35 @@ public final class SecurityLists {
             } else if (unfinished.size() >= MAX_UNFINISHED) {
                 retry.accept(RejectCause.OVERLOAD);
             } else {
-                listAll(id, turn > turnInForce);
+                listAll(number, id, turn > turnInForce);
                 turnInForce = Math.max(turnInForce, turn);
             }
         });
     }
 
-    private void listAll(String id, boolean subscribes) {
+    private void listAll(long number, String id, boolean subscribes) {
         List<Instrument> all = listed.all();
         if (all.isEmpty()) {
-            sendEmpty(id, NONE_FOUND);
+            sendEmpty(number, id, NONE_FOUND);
         }
         if (subscribes) {
             subscription = id;
             toldToSubscriber.clear();
-            queueNews(id);
+            queueNews(number, id);
         } else if (!all.isEmpty()) {
-            unfinished.add(new Answer(id, List.copyOf(all)));
+            unfinished.add(new Answer(number, id, List.copyOf(all)));
         }
         context.stir().run();
     }
 
-    private void queueNews(String id) {
+    private void queueNews(long number, String id) {
         toldVersion = listed.version();
         List<Instrument> news = listed.all().stream()
                 .filter(instrument -> !toldToSubscriber.get(instrument.id()))
                 .toList();
         news.forEach(instrument -> toldToSubscriber.set(instrument.id()));
         if (!news.isEmpty()) {
-            unfinished.add(new Answer(id, news));
+            unfinished.add(new Answer(number, id, news));
         }
     }
 
@@ -156,9 +169,13 @@ public final class SecurityLists {
                 .putChar(Tag.SECURITY_ID_SOURCE, '8')
                 .put(Tag.ROUND_LOT, instrument.lot(), 1);
         context.sender().send();
+        if (answer.sent == answer.instruments.size()) {
+            requests.take(answer.number);
+        }
     }
 
-    private void sendEmpty(String id, int result) {
+    private void sendEmpty(long number, String id, int result) {
+        requests.take(number);
         begin(id, result, 0, true);
         context.sender().send();
     }

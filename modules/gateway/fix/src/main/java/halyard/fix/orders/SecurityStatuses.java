@@ -6,6 +6,7 @@ import halyard.fix.wire.Fields;
 import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.base.Deadline;
 import halyard.gateway.directory.Permissions;
 import halyard.gateway.feed.StatusListener;
 import halyard.gateway.feed.StatusWatch;
@@ -33,20 +34,24 @@ final class SecurityStatuses {
 
     private final SessionContext context;
     private final Session session;
+    private final Requests requests;
     private final Refusals refusals;
     private final Map<Integer, Asker> subscribers = new HashMap<>();
 
-    SecurityStatuses(SessionContext context, Session session, Refusals refusals) {
+    SecurityStatuses(SessionContext context, Session session, Requests requests, Refusals refusals) {
+        this.requests = requests;
         this.context = context;
         this.session = session;
         this.refusals = refusals;
     }
 
-    void onRequest(Message message, long number, long answerByNs) {
+    void onRequest(Message message, long number, Deadline deadline) {
         AllowedTags.check(message, MsgType.SECURITY_STATUS_REQUEST);
         String id = Fields.required(message, Tag.SECURITY_STATUS_REQ_ID).toString();
         String symbol = Fields.required(message, Tag.SYMBOL).toString();
         Interest interest = Interest.of(message);
+        long answerByNs = deadline.answerByNs();
+        requests.keepOpen(new Request(number, MsgType.SECURITY_STATUS_REQUEST, deadline));
         Instrument instrument = context.core().instruments().bySymbol(symbol);
         if (instrument != null) {
             ask(new Asker(number, id, instrument, answerByNs), interest);
@@ -56,10 +61,16 @@ final class SecurityStatuses {
                 context.core().names.ofSymbol(symbol),
                 answerByNs,
                 () -> {
+                    requests.take(number);
                     begin(id, symbol, UNKNOWN).put(Tag.TEXT, Permissions.NOT_LISTED);
                     context.sender().send();
                 },
-                cause -> refusals.retryQuery(number, MsgType.SECURITY_STATUS_REQUEST, id, cause, null));
+                cause -> retry(number, id, cause, null));
+    }
+
+    private void retry(long number, String id, RejectCause cause, @Nullable Site trySite) {
+        requests.take(number);
+        refusals.retryQuery(number, MsgType.SECURITY_STATUS_REQUEST, id, cause, trySite);
     }
 
     private void ask(Asker asker, Interest interest) {
@@ -75,6 +86,7 @@ final class SecurityStatuses {
             asker.watch = session.feed.watchStatus(instrument, asker.answerByNs, asker);
         } else {
             String problem = "a connection may subscribe to " + MAX_SUBSCRIPTIONS + " instruments";
+            requests.take(asker.number);
             refusals.invalidWithNoStatus(asker.number, MsgType.SECURITY_STATUS_REQUEST, asker.id, problem);
         }
     }
@@ -105,6 +117,7 @@ final class SecurityStatuses {
         @Override
         public void onStatuses(List<InstrumentStatus> statuses) {
             answered = true;
+            requests.take(number);
             write(statuses.get(0));
             context.sender().send();
         }
@@ -121,7 +134,7 @@ final class SecurityStatuses {
         @Override
         public void onFailed(RejectCause cause, @Nullable Site trySite) {
             answered = true;
-            refusals.retryQuery(number, MsgType.SECURITY_STATUS_REQUEST, id, cause, trySite);
+            retry(number, id, cause, trySite);
             if (subscribers.remove(instrument.id(), this)) {
                 context.thread().stir(this::unsubscribe);
             }

@@ -76,6 +76,24 @@ public record Mark(
         return new Mark(position, firstUnanswered, number, changeUntold, replays, writer, answered, rejected);
     }
 
+    /** The next logon then asks for all of the client's messages, and tells the answered ones by their times. */
+    Mark askingForAll() {
+        return new Mark(position, 1, ceiling, changeUntold, replays, writer, answered, rejected);
+    }
+
+    /** It then confirms no report past that position, but for those that {@code earlier} did. */
+    Mark upTo(long last, Mark earlier) {
+        return new Mark(
+                Math.min(position, Math.max(last, earlier.position)),
+                firstUnanswered,
+                ceiling,
+                changeUntold,
+                replays,
+                writer,
+                answered,
+                last < earlier.position ? rejected.with(earlier.rejected) : rejected);
+    }
+
     /** It then confirms no more than {@code earlier} did. */
     Mark backTo(Mark earlier, boolean hasHistoryChanged) {
         return new Mark(

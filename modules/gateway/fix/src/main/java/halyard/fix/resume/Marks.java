@@ -220,6 +220,21 @@ public final class Marks {
         }
     }
 
+    /** The client's Logout has come in its turn, so no reject is on its way. */
+    public void onLastWord() {
+        shards.forEach(ShardCursor::onLastWord);
+    }
+
+    /** Whether the Logon's answer has skipped numbers that the client has yet to ask for. */
+    public boolean isBehindGap() {
+        return isBehindGap;
+    }
+
+    /** The client's numbers are not those that the marks know. */
+    public void onNewSeries() {
+        shards.forEach(ShardCursor::onNewSeries);
+    }
+
     /** Call it once a report has been written, with the MsgSeqNum that was next before that. */
     public void onReportSent(long number, int instrument, long position) {
         sentReports.add(number, context.sender().nextNumber(), position * shards.size() + context.shardOf(instrument));

@@ -22,6 +22,9 @@ record Origin(
     /** {@code found} has the marks of the shards that have answered. */
     static Origin of(Logon logon, List<MarkStore.Stored> found, boolean isFromEveryShard, boolean isNew, long turn) {
         Mark latest = found.stream().max(BY_AGE).map(MarkStore.Stored::mark).orElse(Mark.first(0));
+        // A client that lacks what it has confirmed may have begun a new series, whose first Logons were lost or
+        // refused.
+        boolean mayHaveReset = logon.firstLacked() == 1 || latest.writer().isRefutedBy(logon.firstLacked());
         if (!latest.answered().equals(Answered.NONE)
                 && logon.number() > latest.answered().beforeNumber()
                 && latest.writer().isRefutedBy(logon.firstLacked())) {
@@ -32,7 +35,8 @@ record Origin(
         // Another mark may be later, and know of a reset. The requests' own times then tell which have been answered.
         boolean mayMissAReset =
                 !isFromEveryShard || anyMayFollow(turns, latest.writer().turn());
-        boolean asksForAll = mayMissAReset && latest.answered().beforeMillis() > 0;
+        boolean asksForAll =
+                (mayMissAReset || mayHaveReset) && latest.answered().beforeMillis() > 0;
         return new Origin(
                 isNew,
                 isOfAnOldSeries || asksForAll ? 1 : latest.firstUnanswered(),

@@ -62,6 +62,10 @@ public final class ShardCursor {
     /** Of reports that have yet to be sent, though the stream has gone on. No mark may cover them. */
     private final PriorityQueue<Long> owed = new PriorityQueue<>();
 
+    private final RevocableReports revocable = new RevocableReports();
+    /** What the last receipt has confirmed. {@link #earned} leaves out the revocable reports. */
+    private @Nullable Mark confirmed;
+
     private boolean answered;
     private long askedUpTo;
     private @Nullable Mark asked;
@@ -265,7 +269,9 @@ public final class ShardCursor {
     public boolean takes(long position) {
         lastReport = position;
         boolean lacks = resumedFrom.nextStart(position - 1) < position;
-        if (!lacks) {
+        if (lacks) {
+            revocable.add(position);
+        } else {
             context.stir().run();
         }
         return lacks;
@@ -333,6 +339,7 @@ public final class ShardCursor {
                 new Writer(atLogon.writer().turn(), ownStart, context.sender().nextNumber()),
                 new Answered(firstUnanswered, 0),
                 rejected);
+        revocable.onQuestion(position, context.core().awakeNs());
         askedUpTo = position;
         answered = false;
         return true;
@@ -340,7 +347,8 @@ public final class ShardCursor {
 
     void onReceipt(long sentMillis) {
         if (asked != null && earned != null && !hasLostMark) {
-            earned = new Mark(
+            revocable.onReceipt(asked.position(), context.core().awakeNs());
+            confirmed = new Mark(
                     asked.position(),
                     asked.firstUnanswered(),
                     earned.ceiling(),
@@ -349,9 +357,32 @@ public final class ShardCursor {
                     asked.writer(),
                     new Answered(asked.answered().beforeNumber(), sentMillis),
                     rejected);
-            unwritten = true;
+            earnConfirmed();
         }
         asked = null;
+    }
+
+    void onLastWord() {
+        revocable.end();
+        if (!hasLostMark) {
+            earnConfirmed();
+        }
+    }
+
+    private void earnConfirmed() {
+        if (confirmed != null && earned != null) {
+            Mark mark = confirmed.upTo(revocable.first() - 1, resumedFrom).withCeiling(earned.ceiling());
+            unwritten |= !mark.equals(earned);
+            earned = mark;
+        }
+    }
+
+    void onNewSeries() {
+        if (atLogon != null && atLogon.firstUnanswered() > 1) {
+            atLogon = atLogon.askingForAll();
+            earned = Objects.requireNonNullElse(earned, atLogon).askingForAll();
+            unwritten = true;
+        }
     }
 
     /** Goes back to the logon's mark, until the next receipt. */
@@ -361,6 +392,7 @@ public final class ShardCursor {
             earned = atLogon.withCeiling(earned.ceiling());
             unwritten = true;
             asked = null;
+            confirmed = null;
             askedUpTo = atLogon.position();
             answered = true;
         }
@@ -372,7 +404,8 @@ public final class ShardCursor {
         if (atLogon == null || !atLogon.writer().isRefutedBy(number)) {
             return false;
         }
-        atLogon = atLogon.withoutReceipt();
+        atLogon = atLogon.withoutReceipt().askingForAll();
+        confirmed = null;
         earned = atLogon.withCeiling(Objects.requireNonNullElse(earned, atLogon).ceiling());
         asked = null;
         unwritten = true;
@@ -389,6 +422,7 @@ public final class ShardCursor {
                 && (answered
                         || (earned != null && earned.changeUntold())
                         || lastReport > askedUpTo
+                        || revocable.isOverdue(context.core().awakeNs())
                         || session.reports.position(shard) - askedUpTo > MAX_IDLE_POSITIONS);
     }
 

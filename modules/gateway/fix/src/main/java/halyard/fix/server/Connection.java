@@ -4,6 +4,7 @@ import halyard.fix.resume.NameClaim;
 import halyard.fix.session.Arrivals;
 import halyard.fix.session.FixThread;
 import halyard.fix.session.Logon;
+import halyard.fix.wire.FieldWalk;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.Message;
 import halyard.fix.wire.MsgType;
@@ -66,7 +67,7 @@ public final class Connection extends ByteToMessageDecoder implements FixSession
     private boolean isDetached;
     private int garbledBytes;
     /** Still to come, of a message that was too long. */
-    private int excessBytes;
+    private @Nullable FieldWalk rest;
 
     /** Also once the channel has been detached. */
     private boolean closed;
@@ -190,10 +191,11 @@ public final class Connection extends ByteToMessageDecoder implements FixSession
     }
 
     private boolean readMessage(ByteBuf input) {
-        int skipped = Math.min(excessBytes, input.readableBytes());
-        excessBytes -= skipped;
-        Message message = thread.reader.next(input.skipBytes(skipped));
-        excessBytes += message == null ? 0 : thread.reader.excessBytes();
+        if (rest != null && !rest.passOver(input)) {
+            return false;
+        }
+        Message message = thread.reader.next(input);
+        rest = message == null ? null : thread.reader.rest();
         garbledBytes += thread.reader.garbledBytes();
         if (message != null) {
             arrivals.senderClock.onMessage(message);

@@ -136,9 +136,19 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
         testing = false;
         Value numberText = message.valueOf(Tag.MSG_SEQ_NUM);
         long number = numberText == null ? -1 : Fields.numberOrNegative(numberText);
+        if (isReject(message) && !sequencing.isDuplicate(message, number) && isNews(message, number)) {
+            onReject(message, number < logon.number());
+            if (state == State.CLOSED) {
+                return;
+            }
+        }
         if (number < (MsgType.of(message) == MsgType.SEQUENCE_RESET ? 0 : 1)) {
             connection.logOut("tag 34 (MsgSeqNum) must be a number from 1 up");
             return;
+        }
+        if (asksForANewSeries(message)) {
+            orderEntry.marks.onNewSeries();
+            sequencing.askFromTheFirst();
         }
         boolean endsWait = awaitsResendRequest && endsWaitForResendRequest(message);
         checkSendersClock(message);
@@ -171,6 +181,12 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
             awaitsResendRequest = false;
             stir();
         }
+    }
+
+    /** A client that gave a receipt has read message 1, so the numbers in the marks are of another series than this one's. */
+    private boolean asksForANewSeries(Message message) {
+        Value first = MsgType.of(message) == MsgType.RESEND_REQUEST ? message.valueOf(Tag.BEGIN_SEQ_NO) : null;
+        return first != null && Fields.numberOrNegative(first) == 1 && orderEntry.marks.isBehindGap();
     }
 
     /** The first message after the Logon's answer takes the session on every shard, so that no earlier connection confirms its reports. */
@@ -310,6 +326,9 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
     }
 
     private void serve(Message message, long number, Deadline deadline) {
+        if (isReject(message)) {
+            return; // It counted as it was read, and an answer could loop.
+        }
         Malformed flaw = thread.reader.flaw();
         if (flaw != null) {
             throw flaw;
@@ -333,16 +352,14 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
             }
             case MsgType.LOGOUT -> {
                 if (state == State.LOGGED_ON) {
+                    if (number < sequencing.expected()) {
+                        orderEntry.marks.onLastWord();
+                    }
                     enter(State.LOGGING_OUT);
                     stir();
                 }
             }
             case MsgType.LOGON -> connection.logOut("a second Logon must have ResetSeqNumFlag");
-            case MsgType.REJECT, MsgType.BUSINESS_REJECT -> {
-                if (isNews(message, number)) {
-                    onReject(message, number < logon.number());
-                }
-            }
             default -> {
                 if (isNews(message, number)) {
                     orderEntry.onRequest(message, number, deadline);
@@ -357,7 +374,12 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
                 || !orderEntry.marks.isAnswered(number, Header.millisOf(message, Tag.ORIG_SENDING_TIME));
     }
 
-    /** It gets no answer, even if it is malformed, since that could loop. */
+    private static boolean isReject(Message message) {
+        char type = MsgType.of(message);
+        return type == MsgType.REJECT || type == MsgType.BUSINESS_REJECT;
+    }
+
+    /** It counts out of turn and whatever its flaws. What can't be read of it may mean any report. */
     private void onReject(Message reject, boolean isFromBeforeLogon) {
         Value type = reject.valueOf(Tag.REF_MSG_TYPE);
         Value number = reject.valueOf(Tag.REF_SEQ_NUM);
@@ -365,6 +387,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
         // An application that has no use for refusals would reject each again, for ever. They change no order.
         boolean isUnsupported = reason != null && Fields.numberOrNegative(reason) == Refusals.UNSUPPORTED_TYPE;
         if (type == null
+                || !MsgType.isDefined(type)
                 || type.contentEquals(String.valueOf(MsgType.EXECUTION_REPORT))
                 || (type.contentEquals(String.valueOf(MsgType.CANCEL_REJECT)) && !isUnsupported)) {
             long rejected = number == null ? -1 : Fields.numberOrNegative(number);

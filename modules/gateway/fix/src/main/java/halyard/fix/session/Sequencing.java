@@ -10,6 +10,7 @@ import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.SentLog;
 import halyard.fix.wire.Tag;
+import halyard.fix.wire.Value;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,11 @@ public final class Sequencing {
     private @Nullable SentLog sent;
     private long expected = 1;
     private long logonNumber;
+    /** The first number that the Logon's answer asked for. */
+    private long firstAsked;
+    // The messages from one number up to another were taken before earlier ones turned out to be wanted.
+    private long takenFrom;
+    private long takenBefore;
     /** Of the last message that came in its turn. Any between this and {@link #expected} came early, or not at all. */
     private long lastInTurn;
     /** The client has been asked for all up to here. */
@@ -66,9 +72,28 @@ public final class Sequencing {
         sent = new SentLog(sender, sentReader);
         this.logonNumber = logonNumber;
         expected = first < logonNumber ? first : logonNumber + 1;
+        firstAsked = Math.min(first, logonNumber);
         lastInTurn = expected - 1;
         askedUpTo = logonNumber;
         progressNs = nowNs;
+    }
+
+    /** Asks for the messages before the Logon that {@link #start} took for answered. */
+    public void askFromTheFirst() {
+        if (firstAsked > 1) {
+            takenFrom = firstAsked;
+            takenBefore = expected;
+            firstAsked = 1;
+            expected = 1;
+            lastInTurn = 0;
+            askForResend();
+        }
+    }
+
+    /** Whether the message says that it is a copy, of one whose turn has passed. */
+    public boolean isDuplicate(Message message, long number) {
+        Value flag = message.valueOf(Tag.POSS_DUP_FLAG);
+        return number > 0 && number < expected && flag != null && flag.contentEquals("Y");
     }
 
     /** For a client whose Logon's answer can't say what is wanted. */
@@ -83,6 +108,7 @@ public final class Sequencing {
         char type = MsgType.of(message);
         if (type == MsgType.SEQUENCE_RESET && !Fields.flag(message, Tag.GAP_FILL_FLAG)) {
             skipTo(message);
+            firstAsked = 1; // The client has given up all that came before.
             return false;
         }
         if (number < expected) {
@@ -113,6 +139,9 @@ public final class Sequencing {
 
     /** The next message that came behind a gap which has since been filled, or skipped together with it. */
     public @Nullable Held takeHeld(long nowNs) {
+        if (expected >= takenFrom && expected < takenBefore) {
+            expected = takenBefore;
+        }
         expected += expected == logonNumber ? 1 : 0;
         Held next = held.takeUpTo(expected);
         if (next != null) {

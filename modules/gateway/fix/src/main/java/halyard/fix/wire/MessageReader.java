@@ -16,8 +16,7 @@ public final class MessageReader {
     // A MassQuote or QuoteCancel may have more.
     static final int MAX_QUOTE_BODY_LENGTH = 30_000;
 
-    private static final ByteBuf START =
-            Unpooled.wrappedBuffer("8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII));
+    static final ByteBuf START = Unpooled.wrappedBuffer("8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII));
     private static final Pattern OTHER_START = Pattern.compile("8=FIXT?\\.(?!4\\.4)\\d\\.\\d\\x01");
     private static final int MAX_LENGTH_DIGITS = 9;
     private static final int TRAILER_LENGTH = 7;
@@ -31,6 +30,10 @@ public final class MessageReader {
     private int garbledBytes;
     private int excessBytes;
     private int bodyLimit;
+    /** Of the whole message, by its BodyLength. */
+    private int claimedLength;
+
+    private @Nullable FieldWalk rest;
     private boolean otherVersion;
 
     /**
@@ -42,11 +45,24 @@ public final class MessageReader {
         otherVersion = false;
         while (input.readableBytes() >= START.capacity()) {
             int length = frameLength(input);
-            if (length > input.readableBytes()) {
-                return null;
+            int taken = length;
+            rest = null;
+            if (length > input.readableBytes() || (length > 0 && excessBytes > 0)) {
+                rest = new FieldWalk(claimedLength);
+                ByteBuf walked = input.slice(input.readerIndex(), Math.min(length, input.readableBytes()));
+                rest.passOver(walked);
+                if (rest.hasMetNextMessage()) {
+                    garbledBytes += walked.readerIndex();
+                    input.skipBytes(walked.readerIndex());
+                    continue;
+                }
+                if (length > input.readableBytes()) {
+                    return null;
+                }
+                taken = walked.readerIndex();
             }
             if (length > 0 && parse(input, length)) {
-                input.skipBytes(length);
+                input.skipBytes(taken);
                 return parser.message;
             }
             otherVersion |= startsAnotherVersion(input);
@@ -82,9 +98,14 @@ public final class MessageReader {
         return otherVersion;
     }
 
-    /** The rest of the last message, if that was too long. The caller must pass over them as they come. */
-    public int excessBytes() {
-        return excessBytes;
+    /** The rest of the message that {@link #next} has just returned, if that was too long. The caller must pass over it as it comes. */
+    public @Nullable FieldWalk rest() {
+        return rest;
+    }
+
+    /** Whether the next so many bytes are those that a message starts with. */
+    static boolean startsAt(ByteBuf input, int length) {
+        return ByteBufUtil.equals(START, 0, input, input.readerIndex(), length);
     }
 
     private static boolean startsAnotherVersion(ByteBuf input) {
@@ -96,9 +117,10 @@ public final class MessageReader {
     /** Of the part to read: 0 if no message starts here, and more than is readable if its length is not all here. */
     private int frameLength(ByteBuf input) {
         int start = input.readerIndex();
-        if (!ByteBufUtil.equals(START, 0, input, start, START.capacity())) {
+        if (!startsAt(input, START.capacity())) {
             return 0;
         }
+        claimedLength = 0;
         int bodyLength = 0;
         for (int digits = 0, at = start + START.capacity(); at < input.writerIndex(); digits++, at++) {
             byte next = input.getByte(at);
@@ -111,7 +133,8 @@ public final class MessageReader {
                         ? MAX_QUOTE_BODY_LENGTH
                         : MAX_BODY_LENGTH;
                 excessBytes = Math.max(0, bodyLength - bodyLimit);
-                return at + 1 - start + bodyLength - excessBytes + TRAILER_LENGTH;
+                claimedLength = at + 1 - start + bodyLength + TRAILER_LENGTH;
+                return claimedLength - excessBytes;
             }
             if (next < '0' || next > '9' || digits == MAX_LENGTH_DIGITS) {
                 return 0;

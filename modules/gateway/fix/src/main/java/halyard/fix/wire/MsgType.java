@@ -44,8 +44,8 @@ public final class MsgType {
 
     private MsgType() {}
 
-    public static boolean isDefined(Message message) {
-        return DEFINED.matcher(message.valueAt(0).toString()).matches();
+    public static boolean isDefined(CharSequence type) {
+        return DEFINED.matcher(type.toString()).matches();
     }
 
     public static char of(Message message) {

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,33 @@ class WireTest {
     private final Draft draft = new Draft();
     private final MessageReader reader = new MessageReader();
     private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void aMessageInsideADataFieldIsNeverReadWhereverTheBytesAreSplit() {
+        for (int padding : new int[] {0, 4040, 5000}) {
+            String data = "x".repeat(padding) + frame("35=0|") + frame("35=D|");
+            byte[] bytes =
+                    (frame("35=B|354=" + data.length() + "|355=" + data + "|") + frame("35=1|")).getBytes(ISO_8859_1);
+            ByteBuf input = Unpooled.buffer();
+            var types = new StringBuilder();
+            FieldWalk rest = null;
+            for (byte next : bytes) {
+                input.writeByte(next);
+                if (rest == null || rest.passOver(input)) {
+                    Message message = reader.next(input);
+                    rest = message == null ? null : reader.rest();
+                    types.append(message == null ? "" : message.valueAt(0));
+                    assertThat(reader.garbledBytes()).isZero();
+                }
+            }
+            assertThat(types).hasToString("B1");
+        }
+    }
+
+    private static String frame(String body) {
+        String text = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\u0001');
+        return text + String.format(Locale.ROOT, "10=%03d\u0001", text.chars().sum() % 256);
+    }
 
     /** Releases up to 0.4.0 sent what Philadelphia encoded. */
     @Test

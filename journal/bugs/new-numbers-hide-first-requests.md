@@ -1,0 +1,14 @@
+# The first requests of a new series of FIX numbers were never asked for
+
+**Found by** a model tester.
+
+**How it showed.** An engine began again at 1, stored five cancels, and logged on as 6. The gateway asked from 3, where the old series' mark stood, so two cancels had no answer.
+
+**Cause.** A mark was taken for an old series' only if its number was above the Logon's.
+
+**Fix.** A client that lacks message 1, or anything that it has confirmed, may have a new series, so the gateway asks for all of its messages. Their times tell those that were answered.
+NextExpectedMsgSeqNum shows that in the Logon. Otherwise the first ResendRequest does, and the gateway then asks a second time, and skips what it has taken meanwhile.
+
+**Cost.** An engine whose receipt was false sends its whole series again.
+
+**Test.** `ReceiptsTest.aNewSeriesIsAskedForFromItsFirstMessage`.
