@@ -31,9 +31,22 @@ The first two columns are in the web module's `FirmHistoryTest`, `AfterResumeTes
 - **The firm's stream is the clearing stream under the firm's topic.** Replicas send only the groups that concern it. A scan finds its readers by firm, and an order core's scan, which has none, makes one test for each event, as before.
   Counterparties are left out in the one method that writes a side.
 - **Only the loader answers customers.** A gateway has no index by account and day, and one would cost every order.
-- **Orders are folded in Python, once.** An order that is placed and ended within a transaction is one `COPY` row. A cut deletes the orders that it touched, and runs their standing rows through the same fold.
+- **Orders are folded in Python, once.** An order that is placed and ended within a transaction is one row. A cut runs the standing events of the orders that it touched through the same fold.
 - **Filled quantities are sums of fills.** A bust lowers them, and has no order event.
 - **The example that loaded only trades is gone.** The loader does that with `--only-trades`.
+
+## One cursor, and no lock
+
+A session's lock kept two loaders apart until a pooler [lent that session to both](bugs/pooled-loaders-double-positions.md).
+
+| option | why not, or why |
+| --- | --- |
+| Refuse poolers. | A loader can't tell one reliably, and safety would still rest on a lock. |
+| A lease in the `loader` row. | It writes in a quiet market, and every restart waits for it to run out. |
+| **Compare the cursor in each transaction.** | The loser rolls back, and waits until the cursor has stood for 2 s. In a quiet market both read, and the next commit picks one. |
+
+A dead machine can still hold the cursor's row. Behind a pooler no TCP limit frees it, but the server's limit on an idle transaction does, in 7 s. That limit doesn't run inside a `COPY`.
+So only `order_events`, which locks nothing, is copied, and before the cursor moves. The other rows go as one JSON parameter each, which also ends the temporary tables that held back freezing.
 
 ## Checks
 

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -31,13 +32,35 @@ def postgres(encoding: str = "UTF8", tcp_port: int | None = None) -> Iterator[Da
             shutil.chown(folder, user)
         run("initdb", "--no-sync", "--no-locale", f"--encoding={encoding}", "--auth=trust", "--username=test")
         port, host = (tcp_port, "127.0.0.1") if tcp_port else (5432, "")
-        run("pg_ctl", "start", "-l", "log", "-o", f"-k {folder} -p {port} -c listen_addresses={host}")
+        options = f"-k {folder} -p {port} -c listen_addresses={host} -c wal_level=logical"
+        run("pg_ctl", "start", "-l", "log", "-o", options)
         try:
             with psycopg.connect(f"host={folder} port={port} user=test dbname=postgres", autocommit=True) as database:
                 database.execute("set client_encoding = utf8")
                 yield database
         finally:
             run("pg_ctl", "stop", "-m", "immediate")
+
+
+@contextlib.contextmanager
+def pooler(database: Database, mode: str) -> Iterator[str]:
+    """Debian's PgBouncer before that server. Yields its address."""
+    folder, user = Path(database.info.host), "postgres" if os.geteuid() == 0 else None
+    (folder / "users").write_text('"test" ""\n')
+    (folder / "pool.ini").write_text(
+        f"[databases]\npostgres = host={folder} port={database.info.port}\n[pgbouncer]\nlisten_port = 6432\n"
+        f"unix_socket_dir = {folder}\nauth_type = trust\nauth_file = users\npool_mode = {mode}\n"
+    )
+    socket = folder / ".s.PGSQL.6432"
+    with subprocess.Popen(["/usr/sbin/pgbouncer", "-q", "pool.ini"], cwd=folder, user=user) as process:
+        try:
+            while not socket.exists():
+                assert process.poll() is None, "PgBouncer has ended"
+                time.sleep(0.01)
+            yield f"host={folder} port=6432 user=test dbname=postgres"
+        finally:
+            process.kill()
+            socket.unlink(missing_ok=True)
 
 
 def another(database: Database, name: str) -> Database:

@@ -6,7 +6,8 @@ Run `python3 -m tests.query_times dbname=scratch` in clients/python. It is no te
 import subprocess
 import sys
 
-from halyard.loader.store import Store, connect
+from halyard.loader.database import connect
+from halyard.loader.store import Store
 
 # 10,000 accounts trade on 20 days. An account's 50 rows of a day lie on 50 pages.
 FILL = """
@@ -33,7 +34,7 @@ select * from halyard.statement(:account, date '2020-01-01' + :day);
 def main(address: str) -> None:
     with connect(address) as database:
         Store(database, None)
-        database.execute(FILL)
+        database.execute("set search_path = halyard;" + FILL)
         database.execute("vacuum analyze")
     for customers in (1, 50):
         command = ["pgbench", "-n", "-f", "-", "-T", "10", "-c", str(customers), "-l", f"--log-prefix=day-{customers}"]

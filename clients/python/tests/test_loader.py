@@ -3,6 +3,7 @@
 import http.server
 import json
 import os
+import random
 import socket
 import ssl
 import threading
@@ -13,22 +14,28 @@ from unittest import mock
 
 import psycopg
 
+from halyard.loader import schema
+from halyard.loader.database import Database, connect, transaction
 from halyard.loader.follower import Follower
 from halyard.loader.rows import Json, Rows
-from halyard.loader.store import Database, Store, await_lock, connect
+from halyard.loader.store import Overtaken, Store
 
 from .cluster import free_base_port
-from .postgres import Loader, postgres
+from .postgres import Loader, pooler, postgres
 
 AWKWARD = "\"',);--\\N"
 DAY = 86_400_000_000
 ORDERS = "select order_id, status, open_quantity, filled_quantity, price from orders order by 1"
-TABLES = ("orders", "order_events", "fills", "daily_totals", "positions where quantity <> 0")
+TABLES = ("orders", "order_events", "fills", "daily_totals", "positions")
 
 
-def stamp(sequence: int, micros: int = 1, shard: int = 0) -> Json:
-    number = str(sequence)
-    return dict(instrument="AB"[shard], shard=shard, position=number, sequence=number, time_micros=str(micros))
+def stamp(sequence: int, micros: int = 1, shard: int = 0, era: int = 0) -> Json:
+    place = dict(shard=shard, era=era, position=str(sequence))
+    return dict(instrument="AB"[shard], sequence=str(sequence), time_micros=str(micros), **place)
+
+
+def at(position: int, era: int = 0) -> str:
+    return f"firm_81_{era}.{position}.0-0.0.0"
 
 
 def party(order_id: int, left: int = 0) -> Json:
@@ -36,17 +43,37 @@ def party(order_id: int, left: int = 0) -> Json:
     return dict(owner, order_id=str(order_id), open_quantity=str(left))
 
 
-def order(at: Json, kind: str, outcome: str, own: Json, **more: str) -> Json:
-    return dict(type="order", kind=kind, outcome=outcome, side="buy", cancel_cause="none", **at, **own, **more)
+def order(when: Json, kind: str, outcome: str, own: Json, **more: str | None) -> Json:
+    return dict(type="order", kind=kind, outcome=outcome, side="buy", cancel_cause="none", **when, **own, **more)
 
 
-def trade(at: Json, quantity: int, taker_side: str | None, **sides: Json) -> Json:
-    fields = dict(trade_id=f"1-{at['sequence']}-0", price="10", quantity=str(quantity), taker_side=taker_side)
-    return dict(type="trade", **fields, **at, **sides)
+def trade(when: Json, quantity: int, taker_side: str | None, **sides: Json) -> Json:
+    fields = dict(trade_id=f"1-{when['sequence']}-0", price="10", quantity=str(quantity), taker_side=taker_side)
+    return dict(type="trade", **fields, **when, **sides)
 
 
-def batch(cursor: str, *events: Json) -> bytes:
-    return json.dumps(dict(type="batch", events=events, cursor=cursor, unreachable_shards=[])).encode() + b"\n"
+def batch(cursor: str, *events: Json, more: bool = False) -> bytes:
+    fields = dict(type="batch", events=events, cursor=cursor, unreachable_shards=[], more=more)
+    return json.dumps(fields).encode() + b"\n"
+
+
+def next_event(dice: random.Random, history: list[Json], era: int) -> Json:
+    """Of an order that is new or has been seen, or a bust of a trade."""
+    when = stamp(len(history) + 1, micros=dice.randrange(3 * DAY), era=era)
+    placed = [int(event["sequence"]) for event in history if event.get("kind") == "new"]
+    busted = {event["trade_id"] for event in history if event["type"] == "bust"}
+    trades = [event for event in history if event["type"] == "trade" and event["trade_id"] not in busted]
+    price, quantity = dice.choice([None, "10", "11.5"]), str(dice.randint(5, 9))
+    terms = dict(price=price, quantity=quantity, stop_price=dice.choice([None, "12", "13"]))
+    choices = [order(when, "new", dice.choice(["rested", "parked"]), party(len(history) + 1, 5), **terms)]
+    if placed:
+        own = party(dice.choice(placed), dice.randrange(4))
+        choices += [
+            order(when, "replace", dice.choice(["rested", "parked", "refused_halted"]), own, **terms),
+            order(when, dice.choice(["cancel", "trigger"]), dice.choice(["cancelled", "refused_halted"]), own),
+            *[trade(when, dice.randint(1, 3), "sell", buyer=own)] * 2,
+        ]
+    return dice.choice(choices + [{**each, **when, "type": "bust"} for each in trades[-1:]])
 
 
 PLACED = order(stamp(1), "new", "rested", party(1, 9), price="10", quantity="9")
@@ -62,12 +89,23 @@ class TablesTest(unittest.TestCase):
 
     def setUp(self) -> None:
         self.database = self.enterContext(connect(self.address))
-        self.database.execute("drop schema if exists halyard cascade")
-        self.store = Store(self.database, "Asia/Tokyo")
-        self.follower = Follower(self.store, "key", ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+        self.database.execute("set search_path = halyard")
+        self.start_anew()
 
-    def load(self, *events: Json) -> None:
-        self.follower.load([batch("cursor", *events)])
+    def start_anew(self, starts_late: bool = False) -> None:
+        self.database.execute("drop schema if exists halyard cascade")
+        self.use(Store(self.database, "Asia/Tokyo", starts_late))
+
+    def use(self, store: Store) -> None:
+        self.store = store
+        self.follower = Follower(store, "key", ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+
+    def load(self, *events: Json, era: int = 0, more: bool = False) -> None:
+        self.follower.load([batch(at(int(events[-1]["position"]) if events else 0, era), *events, more=more)])
+
+    def cut(self, position: int, era: int = 1) -> None:
+        with self.assertLogs("halyard.loader"):
+            self.store.undo([{"shard": 0, "position": str(position)}], at(position, era))
 
     def rows(self, query: str) -> list[tuple[Any, ...]]:
         return self.database.execute(query.encode()).fetchall()
@@ -133,15 +171,115 @@ class TablesTest(unittest.TestCase):
         self.load(*lost)
         after = self.tables()
 
-        with self.assertLogs("halyard.loader"):
-            self.store.undo([{"shard": 0, "position": "2"}], "past the cut")
-        self.assertEqual((self.tables(), self.store.cursor()), (before, "past the cut"))
+        self.cut(2)
+        self.assertEqual((self.tables(), self.store.cursor), (before, at(2, era=1)))
+        self.load(era=1)
         self.assertCountEqual(self.rows("select trade_id, quantity from voided_fills"), [("1-4-0", 6), ("1-2-0", -4)])
         self.load(*lost)
         self.assertEqual(self.tables(), after)
 
+    def test_no_commit_cut_or_setting_changes_what_is_stored(self) -> None:
+        self.database.execute("set datestyle = 'SQL, DMY'; set default_transaction_isolation = serializable")
+        for seed in range(12):
+            dice, history, told, start = random.Random(seed), list[Json](), list[Json](), seed % 2 * 8
+            self.start_anew(starts_late=start > 0)
+            read = start
+            for era in range(4):
+                for _ in range(15):
+                    history.append(next_event(dice, history, era))
+                wanted = [event for event in history if event["era"] > 0 or int(event["position"]) > start]
+                while read < len(history):
+                    events = history[read:(read := read + dice.randint(1, 6))]
+                    self.load(*events, era=era, more=read < len(history))
+                told += wanted
+                if era < 3:
+                    del history[dice.randint(3, len(history)):]
+                    read = dice.choice([0, dice.randint(0, len(history)), len(history)])
+                    self.cut(read, era + 1)
+            self.database.execute("set datestyle = 'ISO'")
+            stored, voided = self.tables(), self.rows("select extract(epoch from time) * 1000000 from voided_fills")
+            lost = {int(each["time_micros"]) for each in told if each["type"] != "order" and each not in history}
+            self.assertCountEqual([micros for micros, in voided], lost, seed)
+            self.start_anew()
+            self.load(*wanted)
+            self.assertEqual(stored, self.tables(), seed)
+            self.database.execute("set datestyle = 'SQL, DMY'")
+
+    def test_a_fill_is_void_only_once_the_stream_has_caught_up_without_it(self) -> None:
+        self.load(PLACED, MADE, trade(stamp(3), 1, "sell", buyer=party(1, 4)))
+        self.cut(1)
+        self.load(MADE, era=1, more=True)
+        self.assertEqual(self.rows("select trade_id from voided_fills"), [])
+        self.load(trade(stamp(3, micros=2, era=1), 1, "sell", buyer=party(1, 4)), era=1)
+        self.assertEqual(self.rows("select trade_id from voided_fills"), [("1-3-0",)])
+
+    def test_a_cut_keeps_an_order_whose_events_the_firm_has_deleted(self) -> None:
+        self.load(PLACED, MADE)
+        self.database.execute("delete from order_events")
+        self.load(trade(stamp(3), 1, "sell", buyer=party(1, 4)))
+        self.cut(2)
+        self.assertEqual(self.rows(ORDERS), [(1, None, None, 4, 10)])
+
+    def test_two_loaders_store_each_row_once_behind_a_pooler_and_leave_it_no_settings(self) -> None:
+        for mode in ("transaction", "session"):
+            self.start_anew()
+            with pooler(self.database, mode) as pooled, connect(pooled) as first, connect(pooled) as second:
+                standby = Store(second, None)
+                self.use(Store(first, None))
+                self.load(PLACED, MADE)
+                self.use(standby)
+                with self.assertRaises(Overtaken):
+                    self.load(PLACED, MADE)
+                with mock.patch("time.sleep"):
+                    standby.await_turn()
+                standby.resume()
+                self.load(trade(stamp(3), 1, "sell", buyer=party(1, 4)))
+                self.assertEqual(first.execute("show search_path").fetchone(), ('"$user", public',))
+            self.assertEqual(self.rows("select quantity from positions"), [(5,)])
+            self.assertEqual(self.rows("select count(*) from order_events"), [(3,)])
+
+    def test_it_holds_back_no_vacuum_and_bears_what_administrators_do(self) -> None:
+        self.database.execute("drop schema halyard cascade; create schema halyard")
+        self.database.execute("create publication everything for all tables")
+        self.addCleanup(self.database.execute, "drop publication everything")
+        Store(self.database, None)
+        for table in ("fills", "orders", "order_events", "positions", "daily_totals", "voided_fills"):
+            self.database.execute(f"alter table {table} add note text default 'none'".encode())
+        self.use(Store(self.database, None))
+        self.load(PLACED, MADE, trade(stamp(3), 1, "sell", buyer=party(1, 4)))
+        self.cut(2)
+        self.load(era=1)
+
+        self.assertEqual(self.rows("select quantity, note from positions"), [(4, "none")])
+        self.assertEqual(self.rows("select relname from pg_class where relpersistence = 't'"), [])
+
+    def test_what_the_loader_of_0_5_0_stored_is_kept_and_mended(self) -> None:
+        lifted = order(stamp(3), "replace", "parked", party(1, 5), price=None, quantity="9", stop_price="12")
+        self.load(PLACED, MADE, lifted, trade(stamp(4), 1, "sell", buyer=party(1, 4)))
+        sound = self.tables()
+        self.database.execute("drop schema if exists sound cascade; alter schema halyard rename to sound")
+        self.addCleanup(self.database.execute, "drop schema sound cascade")
+        self.database.execute("create schema halyard")
+        schema._run(self.database, "schema-1.sql")
+        for table in TABLES:
+            self.database.execute(f"insert into {table} select * from sound.{table}".encode())
+        self.database.execute("""
+            insert into loader values ('its cursor', 'Asia/Tokyo');
+            insert into voided_fills select * from fills;
+            update voided_fills set time = time - interval '1 s' where position = 4;
+            insert into fills select * from fills where position = 2;
+            insert into order_events select * from order_events where position = 2;
+            update positions set quantity = quantity + 4;
+            update daily_totals set bought = bought + 4, paid = paid + 40;
+            update orders set price = 10, filled_quantity = filled_quantity + 4, open_quantity = 5""")
+
+        with self.assertLogs("halyard.loader"):
+            self.assertEqual(Store(self.database, None).cursor, "its cursor")
+        self.assertEqual(self.tables(), sound)
+        self.assertEqual(self.rows("select position from voided_fills"), [(4,)])
+
     def test_rows_are_never_stored_without_their_cursor(self) -> None:
-        self.database.execute("alter table loader add check (cursor is null)")
+        self.database.execute("alter table loader add check (resume_from is null)")
         with self.assertRaises(psycopg.errors.CheckViolation):
             self.load(PLACED, MADE)
         self.assertFalse(any(self.tables()))
@@ -169,14 +307,14 @@ class TablesTest(unittest.TestCase):
 class Gateway(http.server.BaseHTTPRequestHandler):
     ANSWERS = {
         "/v1/venue": (200, b'{"role":"read_only"}'),
-        "/v1/firm/orders?from=now": (200, batch("a", PLACED, MADE) + b'{"type":"ba'),
-        "/v1/firm/orders?cursor=a": (400, b'{"cuts":[{"shard":0,"position":"1"}],"cursor":"b"}'),
+        "/v1/firm/orders?from=now": (200, batch(at(2), PLACED, MADE) + b'{"type":"ba'),
+        f"/v1/firm/orders?cursor={at(2)}": (400, b'{"cuts":[{"shard":0,"position":"1"}],"cursor":"b"}'),
         "/v1/firm/orders?cursor=b": (200, batch("c", trade(stamp(2), 7, "sell", buyer=party(1, 2)))),
         "/v1/firm/orders?cursor=c": (401, b'{"reason":"no firm has this key"}'),
     }
 
     def do_GET(self) -> None:
-        status, body = self.ANSWERS[self.path]
+        status, body = self.ANSWERS.get(self.path, (403, b"<html>"))
         self.send_response_only(status)
         self.end_headers()
         self.wfile.write(body)
@@ -196,10 +334,33 @@ class CommandTest(unittest.TestCase):
             voided = database.execute("select quantity, client_id from voided_fills").fetchall()
             self.assertEqual(voided, [(4, AWKWARD)])
 
+    def test_no_proxy_gets_the_key_and_another_servers_refusal_is_named(self) -> None:
+        with http.server.HTTPServer(("127.0.0.1", 0), Gateway) as server:
+            threading.Thread(target=server.serve_forever).start()
+            self.addCleanup(server.shutdown)
+            url = f"http://127.0.0.1:{server.server_port}"
+            follower = Follower(mock.Mock(cursor="c"), "key", ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+            # As a proxy, this server would be asked for a whole URL, which it refuses.
+            with mock.patch.dict(os.environ, http_proxy=url, no_proxy=""):
+                self.assertRaisesRegex(ValueError, "no firm has this key", follower.follow, url)
+            self.assertRaisesRegex(ValueError, "/x/v1/venue answers with status 403", follower.follow, url + "/x")
+
+    def test_it_connects_again_when_the_database_drops_it(self) -> None:
+        with postgres() as database, socket.socket() as nobody:
+            nobody.bind(("127.0.0.1", 0))
+            loader = Loader(database, "key", f"http://127.0.0.1:{nobody.getsockname()[1]}")
+            self.addCleanup(loader.kill)
+            loader.await_line("leaving")
+            others = "from pg_stat_activity where pid <> pg_backend_pid() and backend_type = 'client backend'"
+            database.execute(f"select pg_terminate_backend(pid) {others}".encode())
+            loader.await_line("connecting to the database again")
+            loader.await_line("leaving")
+
     def test_each_end_gives_a_silent_connection_up_within_ten_seconds(self) -> None:
         port = free_base_port()
         with postgres(tcp_port=port), connect(f"host=127.0.0.1 port={port} user=test dbname=postgres") as database:
-            settings = database.execute("select name, setting::int from pg_settings where name like 'tcp%'")
+            with transaction(database):
+                settings = database.execute("select name, setting::int from pg_settings where name ~ '^(tcp|idle_in)'")
             server = {name: value for name, value in settings}
             with socket.socket(fileno=os.dup(database.fileno())) as own:
                 self.assertEqual(database.info.get_parameters()["tcp_user_timeout"], "10000")
@@ -207,11 +368,12 @@ class CommandTest(unittest.TestCase):
 
         self.assertEqual(server["tcp_user_timeout"], 10_000)
         self.assertIn(server["tcp_keepalives_idle"], range(1, 10))
+        self.assertIn(server["idle_in_transaction_session_timeout"], range(1, 10_000))
 
-    def test_a_loader_that_waits_for_another_holds_no_snapshot(self) -> None:
+    def test_a_loader_that_waits_for_one_of_0_5_0_holds_no_snapshot(self) -> None:
         with postgres() as first, psycopg.connect(first.info.dsn, autocommit=True) as second:
             second.execute("set statement_timeout = '20s'")
-            await_lock(first)
+            first.execute("select pg_advisory_lock(hashtext('halyard.loader'))")
             snapshots: list[object] = []
 
             def look_and_leave(_: float) -> None:
@@ -219,8 +381,8 @@ class CommandTest(unittest.TestCase):
                 snapshots.extend(first.execute(activity, [second.info.backend_pid]))
                 first.execute("select pg_advisory_unlock_all()")
 
-            with mock.patch("time.sleep", look_and_leave):
-                await_lock(second)
+            with mock.patch("time.sleep", look_and_leave), self.assertLogs("halyard.loader"):
+                Store(second, None)
 
         self.assertEqual(snapshots, [(None,)])
 

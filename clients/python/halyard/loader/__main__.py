@@ -14,10 +14,13 @@ import zoneinfo
 import psycopg
 
 from ..websocket import Endpoint
+from .database import connect
 from .follower import Follower
-from .store import Store, await_lock, connect, log
+from .schema import log
+from .store import Overtaken, Store
 
 _RETRY_S = 0.2
+_RECONNECT_S = 1.0
 
 
 def _run() -> None:
@@ -35,16 +38,36 @@ def _run() -> None:
     for gateway in arguments.gateways:
         Endpoint.parse(gateway)
     tls = ssl.create_default_context(cafile=arguments.ca_file)
-    with connect(arguments.database) as database:
-        log.info("waiting until no other loader runs")
-        await_lock(database)
-        follower = Follower(Store(database, arguments.time_zone), key, tls, arguments.start, arguments.only_trades)
-        for gateway in itertools.cycle(arguments.gateways):
-            try:
-                log.info("leaving %s: %s", gateway, follower.follow(gateway))
-            except (OSError, http.client.HTTPException) as problem:
-                log.info("leaving %s: %s", gateway, problem)
-            time.sleep(_RETRY_S)
+    has_connected = False
+    while True:
+        try:
+            with connect(arguments.database) as database:
+                has_connected = True
+                store = Store(database, arguments.time_zone, starts_late=bool(arguments.start))
+                _follow(Follower(store, key, tls, arguments.start, arguments.only_trades), arguments.gateways)
+        except (psycopg.OperationalError, psycopg.errors.IdleInTransactionSessionTimeout) as problem:
+            if not has_connected:
+                raise
+            log.warning("connecting to the database again: %s", problem)
+            time.sleep(_RECONNECT_S)
+
+
+def _follow(follower: Follower, gateways: list[str]) -> None:
+    for gateway in itertools.cycle(gateways):
+        try:
+            log.info("leaving %s: %s", gateway, _follow_in_turn(follower, gateway))
+        except (OSError, http.client.HTTPException) as problem:
+            log.info("leaving %s: %s", gateway, problem)
+        time.sleep(_RETRY_S)
+
+
+def _follow_in_turn(follower: Follower, gateway: str) -> str:
+    while True:
+        try:
+            return follower.follow(gateway)
+        except Overtaken:
+            log.info("waiting while another loader stores")
+            follower.store.await_turn()
 
 
 def main() -> None:

@@ -17,7 +17,7 @@ _SIDES = (("buyer", "buy"), ("seller", "sell"))
 
 
 class Order:
-    """What some rows say of an order. None means that they leave it as it was."""
+    """What rows say of an order. None means that they leave it as it was, but for a price beside a quantity."""
 
     __slots__ = ("placing", "status", "open_quantity", "filled_quantity", "price", "quantity", "stop_price")
 
@@ -69,6 +69,16 @@ def _time_and_day(micros: str, zone: ZoneInfo) -> tuple[str, str]:
     return time.isoformat(), time.astimezone(zone).date().isoformat()
 
 
+class Starts(list[Row]):
+    """A cut may send a stream back to before --from. Each row has a shard, and its start's era and position."""
+
+    def follow(self, event: Json) -> bool:
+        return any(
+            event["shard"] == shard and event["era"] <= era and int(event["position"]) <= position
+            for shard, era, position in self
+        )
+
+
 class Rows:
     """What one transaction stores."""
 
@@ -76,6 +86,7 @@ class Rows:
         self.order_events: list[Row] = []
         self.fills: list[Row] = []
         self.orders = Orders()
+        self.is_caught_up = False
         self._zone = zone
         self._has_orders = has_orders
 

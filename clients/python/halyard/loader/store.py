@@ -1,154 +1,96 @@
-"""The tables. Each transaction ends with the cursor that follows its rows, so a kill may come at any moment."""
+"""The cursor. Each transaction moves it from where its rows begin to where they end, so none is ever stored twice."""
 
-import csv
-import io
-import logging
 import time
-from importlib import resources
-from typing import Any
 from zoneinfo import ZoneInfo
 
-import psycopg
+from . import tables
+from .database import Database, transaction
+from .rows import Json, Rows, Starts
+from .schema import log, prepare
 
-from .rows import Json, Orders, Row, Rows
+_POLL_S = 0.25
+_POLLS_OF_A_TAKEOVER = 8
 
-Database = psycopg.Connection[tuple[Any, ...]]
-
-_LOCK_POLL_S = 0.2
-# A machine that dies closes no connection, so each end gives the other up after 10 s. That frees a dead loader's lock.
-_WATCH_LOADER = """
-set tcp_keepalives_idle = 4; set tcp_keepalives_interval = 2; set tcp_keepalives_count = 3; set tcp_user_timeout = 10000
+_MOVE = """
+update loader set resume_from = %(to)s, starts_late = case when resume_from is null then %(late)s else starts_late end
+where resume_from is not distinct from %(from)s
 """
-_WATCH_DATABASE: Json = dict(keepalives_idle=4, keepalives_interval=2, keepalives_count=3, tcp_user_timeout=10_000)
-
-# The planner knows nothing of temporary tables, and would scan all orders to change a few.
-_PREPARE = """
-set search_path = halyard; set enable_hashjoin = off; set enable_mergejoin = off; set jit = off;
-create temporary table booked (like fills) on commit delete rows;
-create temporary table changes on commit delete rows as
-    select instrument, order_id, status, open_quantity, filled_quantity, price, quantity, stop_price
-    from orders with no data;
-"""
-_CHANGE_ORDERS = """
-update orders as o set
-    status = coalesce(c.status, o.status), open_quantity = coalesce(c.open_quantity, o.open_quantity),
-    filled_quantity = o.filled_quantity + c.filled_quantity, price = coalesce(c.price, o.price),
-    quantity = coalesce(c.quantity, o.quantity), stop_price = coalesce(c.stop_price, o.stop_price)
-from changes as c where o.order_id = c.order_id and o.instrument = c.instrument
-"""
-_BOOK = """
-with sums as (
-    select account, day, instrument,
-        sum(quantity * (side = 'buy')::int) as bought, sum(quantity * (side = 'sell')::int) as sold,
-        sum(price * quantity * (side = 'buy')::int) as paid, sum(price * quantity * (side = 'sell')::int) as received
-    from booked group by 1, 2, 3),
-days as (
-    insert into daily_totals as t select * from sums on conflict (account, day, instrument) do update set
-        bought = t.bought + excluded.bought, sold = t.sold + excluded.sold,
-        paid = t.paid + excluded.paid, received = t.received + excluded.received)
-insert into positions as p select account, instrument, sum(bought - sold) from sums group by 1, 2
-on conflict (account, instrument) do update set quantity = p.quantity + excluded.quantity
-"""
-_VOID = """
-with
-void_fills as (delete from fills where shard = %(shard)s and position > %(position)s returning *),
-void_events as (delete from order_events where shard = %(shard)s and position > %(position)s returning *),
-kept as (insert into voided_fills select * from void_fills),
-unbooked as (insert into booked select * from void_fills)
-insert into void_orders
-select account, instrument, order_id from void_fills union select account, instrument, order_id from void_events
-"""
-_UNBOOK_DAYS = """
-delete from daily_totals as t using (select distinct account, day, instrument from booked) as b
-where (t.account, t.day, t.instrument) = (b.account, b.day, b.instrument)
-    and not exists (select from fills as f where (f.account, f.day, f.instrument) = (t.account, t.day, t.instrument))
-"""
-_STANDING = """
-select * from {} as t where account = any(array(select distinct account from void_orders))
-    and (instrument, order_id) in (select instrument, order_id from void_orders)
+_AFTER_A_CUT = "shard = %(shard_{0})s and position > %(position_{0})s"
+# Nothing of the firm's lies between its start and its first row.
+_NOTE_START = """
+insert into starts (shard, era, position) select %(shard)s, %(era)s, least(%(read)s,
+    (select min(position) - 1 from order_events where shard = %(shard)s),
+    (select min(position) - 1 from fills where shard = %(shard)s))
+from loader where starts_late
 """
 
-log = logging.getLogger("halyard.loader")
 
-
-def connect(address: str) -> Database:
-    # With the encoding of a database that was made in the C locale, texts would come as bytes.
-    # A prepared plan would date from when the tables were small.
-    database = psycopg.connect(
-        address, autocommit=True, client_encoding="utf8", prepare_threshold=None, **_WATCH_DATABASE
-    )
-    database.execute(_WATCH_LOADER)
-    return database
-
-
-def await_lock(database: Database) -> None:
-    """Polls, since a statement that waited would keep its snapshot, and so hold back VACUUM in the whole database."""
-    while database.execute("select pg_try_advisory_lock(hashtext('halyard.loader'))").fetchone() != (True,):
-        time.sleep(_LOCK_POLL_S)
+class Overtaken(Exception):
+    """Another loader has moved the cursor."""
 
 
 class Store:
-    def __init__(self, database: Database, time_zone: str | None) -> None:
-        """Makes the tables, if they are new. The caller has the lock."""
+    def __init__(self, database: Database, time_zone: str | None, starts_late: bool = False) -> None:
+        """Makes the tables, if they are new."""
         self._database = database
-        if database.execute("select to_regclass('halyard.loader')").fetchone() == (None,):
-            with database.transaction():
-                database.execute(resources.files(__package__).joinpath("schema.sql").read_bytes())
-                database.execute("insert into loader values (null, %s)", [time_zone or "UTC"])
-        database.execute(_PREPARE)
-        ((stored,),) = database.execute("select time_zone from loader")
+        self._starts_late = starts_late
+        prepare(database, time_zone or "UTC", starts_late)
+        ((stored,),) = database.execute("select time_zone from halyard.loader")
         if time_zone not in (None, stored):
             raise ValueError(f"this database counts its days in {stored}, not in {time_zone}")
         self.zone = ZoneInfo(stored)
+        self.resume()
 
-    def cursor(self) -> str | None:
-        ((cursor,),) = self._database.execute("select cursor from loader")
-        return None if cursor is None else str(cursor)
+    def resume(self) -> None:
+        """Finds where the next rows must begin."""
+        self.cursor = self._stored_cursor()
+        self.starts = Starts(self._database.execute("select shard, era, position from halyard.starts").fetchall())
+
+    def await_turn(self) -> None:
+        """Returns once the cursor has stood still for 2 s. In a quiet market, the next commit says who goes on."""
+        last, polls = None, 0
+        while polls < _POLLS_OF_A_TAKEOVER:
+            time.sleep(_POLL_S)
+            cursor = self._stored_cursor()
+            last, polls = cursor, polls + 1 if cursor == last else 0
 
     def add(self, rows: Rows, cursor: str) -> None:
-        with self._database.transaction():
-            self._copy("order_events", rows.order_events)
-            self._copy("orders", rows.orders.placed())
-            if self._copy("changes", rows.orders.changed()):
-                self._database.execute(_CHANGE_ORDERS)
-            if self._copy("booked", rows.fills):
-                self._database.execute("insert into fills select * from booked;" + _BOOK)
+        with transaction(self._database):
+            # Before the cursor's row is locked, since nothing limits how long a COPY waits for a dead loader.
+            if rows.order_events:
+                tables.EVENT.copy(self._database, "order_events", rows.order_events)
             self._move_to(cursor)
+            tables.add_orders_and_fills(self._database, rows)
+            if rows.is_caught_up:
+                self._database.execute(tables.VOID_DOUBTED_FILLS)
+        self.cursor = cursor
 
     def undo(self, cuts: list[Json], cursor: str) -> None:
-        """An operator has cut the history. All after a cut is void, and its IDs will be given out again."""
-        execute = self._database.execute
-        with self._database.transaction():
-            execute("create temporary table void_orders (account int, instrument text, order_id bigint) on commit drop")
-            for cut in cuts:
-                execute(_VOID, {"shard": cut["shard"], "position": int(cut["position"])})
-                log.warning("shard %s was cut after position %s", cut["shard"], cut["position"])
-            execute("set local enable_hashjoin = on; analyze void_orders")
-            fills = execute("update booked set quantity = -quantity").rowcount
-            execute(_BOOK)
-            execute(_UNBOOK_DAYS)
-            self._fold_void_orders_again()
+        """An operator has cut the history. All after a cut is void unless it comes again, and its IDs are free."""
+        values: Json = {}
+        for number, cut in enumerate(cuts):
+            values |= {f"shard_{number}": cut["shard"], f"position_{number}": int(cut["position"])}
+            log.warning("shard %s was cut after position %s", cut["shard"], cut["position"])
+        which = " or ".join(["false", *map(_AFTER_A_CUT.format, range(len(cuts)))])
+        with transaction(self._database):
             self._move_to(cursor)
-        log.warning("that voids %s fills", fills)
+            for cut in cuts:
+                self._database.execute(_NOTE_START, _place_in(self.cursor or "", cut["shard"]))
+            fills = tables.take_back(self._database, which, which, values)
+            self._database.execute(f"insert into doubted_fills ({tables.FILL}) select * from taken_fills")
+        self.resume()
+        log.warning("that voids %s fills, but for any that come again", fills)
 
-    def _fold_void_orders_again(self) -> None:
-        execute = self._database.execute
-        execute("delete from orders where (instrument, order_id) in (select instrument, order_id from void_orders)")
-        orders = Orders()
-        # Within a step, an order's open quantity only falls.
-        for row in execute(_STANDING.format("order_events") + " order by sequence, open_quantity desc"):
-            orders.apply_event(row)
-        for row in execute(_STANDING.format("fills")):
-            orders.apply_fill(row)
-        self._copy("orders", orders.placed())
+    def _stored_cursor(self) -> str | None:
+        ((cursor,),) = self._database.execute("select resume_from from halyard.loader")
+        return None if cursor is None else str(cursor)
 
     def _move_to(self, cursor: str) -> None:
-        self._database.execute("update loader set cursor = %s", [cursor])
+        if not self._database.execute(_MOVE, {"from": self.cursor, "to": cursor, "late": self._starts_late}).rowcount:
+            raise Overtaken
 
-    def _copy(self, table: str, rows: list[Row]) -> bool:
-        if rows:
-            text = io.StringIO()
-            csv.writer(text).writerows(rows)
-            with self._database.cursor().copy(f"copy {table} from stdin (format csv)") as copy:
-                copy.write(text.getvalue())
-        return bool(rows)
+
+def _place_in(cursor: str, shard: int) -> Json:
+    """A cursor ends with each shard's era, position and count of events: `orders_81_0.4390.0-0.4482.1`."""
+    era, position, _ = cursor.rpartition("_")[2].split("-")[shard].split(".")
+    return {"shard": shard, "era": int(era), "read": int(position)}

@@ -1,9 +1,6 @@
-create schema halyard;
-set local search_path = halyard;
-
+-- The tables as 0.5.0 made them. schema-2.sql follows.
 create table loader (cursor text, time_zone text not null);
 
--- Rows.add_order_event, add_fill and Order write the columns of these three tables in this order.
 create table order_events (
     shard int, position bigint, sequence bigint, time timestamptz, day date, instrument text,
     firm_id int, account int, session int, order_id bigint, client_id text, side text,

@@ -1,0 +1,9 @@
+# A database that stalled for 10 s ended the loader
+
+**Found by** a model tester.
+
+**Cause.** The TCP time limit that finds a dead database also fires for a live one whose window is shut, and any lost connection ended the process.
+
+**Fix.** It connects again, and reads the cursor anew, so a commit in doubt does no harm. Only a first connection that fails ends it.
+
+**Test.** `test_it_connects_again_when_the_database_drops_it`.
