@@ -17,7 +17,7 @@ A connection remembers, for its amendments that have no ack, the ID that began t
 
 1. Without a root, the request takes what its reference means. A first ID that the client gives replaces the reference, and no link applies to it.
 2. With one, it takes the reference's order if this session sent that ID before this request.
-3. Otherwise it takes the root's order, if this session sent the root before naming it, and the reference means no other order.
+3. Otherwise it takes the root's order, if this session sent the root before naming it or the journal had it by then, and the reference means no other order.
 4. If neither ID means anything there is no order, and a cancel reserves the root. Any other case is invalid, and touches nothing.
 
 An action was sent *before* if it lies ahead of the connection's generation in the journal, or has a lower count. The sequencer's ring keeps a text action's sender, and an amendment's order, so a pipeline needs no matcher.
@@ -60,7 +60,26 @@ We also meant to drop links for requests with a wrong symbol. A gateway that has
 
 FIX answers a failed ID of an earlier connection with an OrderCancelReject for an unknown order, as FIX 4.4 prescribes. For a replace or a second cancel, its text said "the order is finished, or was never made". Each now says that the order may still be open.
 
+## One rule, in 0.6.0
+
+With takeovers alone, about 1% of pipelined chains left their order open. The gateway and the Python client each took a resent order for another order, and each forgot a link at an ack that had met no order.
+Both now follow one rule: **an amendment's ID means the order that it named, whatever became of it, and an order that is sent again with the same terms is the same order.** The Java client names orders by their first ID alone, so it has no chains.
+
+| question | choice | why not the others |
+| --- | --- | --- |
+| What is a resend? | The same ID and terms. A connection keeps a hash of them for each order that has no ack (`session/UnackedOrders`). | PossResend or `resubmission` needs no memory, but a WebSocket client needn't set it after a clean reject, and a client that marks every used ID would reach another order. Noting only rejected orders misses one that is still unanswered. |
+| How does the primary know? | It needn't. The gateway dates the naming of the root after the resend. | Giving the resend its first attempt's tag would change which attempt is called the repeat. |
+| Which acked links stay? | Those that met no order while their root was this connection's unacked order. | Keeping every refusal would push out failed replaces. Letting the journal lead on to a later new reaches a wrong order, since it has no terms to compare. |
+| When does another sender's root count? | If the journal had it when it was named, and the connection has not been passed. The amendment itself would have reached that very order. | The logon's position misses an order that is placed over HTTP after the logon. The position when the cancel is read reaches an order that took the ID in between. |
+| How does that position travel? | As a negative number in the logon position's word, which a connection with a generation doesn't need. A replica of 0.5.0 finds nothing under it, so no feature level is needed. | Sharing `readPosition` was built first, and broke a client with its own tags, which needs both. |
+
+The first build kept a link whenever the root's ack was still to come. The restored audit caught that at seed 147: the order was another session's, the link had met it, and a request that named the link was called ambiguous.
+
+The Python client can't compare terms for an earlier program's ID. A `new` with such an ID is taken for its resubmission, since the program has already called it an order.
+
 ## How it is checked
+
+`chain-stories.txt` states the rule as stories. `ChainStoriesTest` plays them over FIX and a WebSocket, with and without the client's own tags, and `test_chain_stories.py` plays them through the Python client.
 
 The simulator's `ChainAudit` judges each amendment by the order in which its client really sent things, through takeovers, reservations and reused IDs. Within 80 seeds it caught 7 of 10 weakened rules: no root, any session, any time, a stray that leads on, a reserved reused root, a stale link and a stale word of the matcher's.
 `OrderNamesTest` catches those of the engine, and the other three: a passed connection, a sharer or cancel, and a reference that disagrees with its root. No seed loses history, so that is one story of `FailedLinksTest`.
@@ -68,8 +87,7 @@ The simulator's `ChainAudit` judges each amendment by the order in which its cli
 ## What it costs
 
 - Over HTTP, or after a reconnect, a failed ID names no order. The ack says that nothing was cancelled, but the client must then give the first ID.
-- A client that resends a shed new, and then names a replace from before that resend, is told that the chain is ambiguous. The venue can't tell a resend from another order.
 - If a failed amendment has the ID of another session's order, a request that names it on that connection is ambiguous without `first_id`. Either order may be meant.
 - A connection keeps its client's tags for 256 new orders, in 2 KiB. A chain behind a failed replace is ambiguous if its root is older than those and has no ack yet.
 - A request that itself names a reused ID reaches the order that the journal has under it. Nothing can know better.
-- A binary action pays a test of a null, as before. A FIX or WebSocket order takes one more place in the ring, and a hash lookup while its connection has an amendment with no ack. None of that has been timed.
+- A binary action pays a test of a null, as before. A FIX or WebSocket order takes one more place in the ring, and a hash lookup while its connection has an amendment with no ack. It also takes a put and a remove in a table of numbers, which grows to 64 KiB for a connection with over 1,024 unacked orders. None of that has been timed.

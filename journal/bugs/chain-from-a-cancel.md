@@ -1,18 +1,13 @@
-# A chain that began with a refused cancel is called ambiguous
-
-**Open.** It touches no order, and the first ID works.
+# A chain that began with a refused cancel was called ambiguous
 
 **Found by** the audit, seed 683246. The first guess was a logon without shard 0, but that connection's replaces were sequenced, so it had its generation.
 
-**How it shows.** On one FIX connection or WebSocket, a cancel is acked as refused. A replace names that cancel and is rejected, and a third request names the replace. That one is invalid.
-The order is still open only if the cancel was `REFUSED_HALTED`. The manual of 0.4.0 lets a request name any such ID, and that of 0.5.0 lists this among the [ambiguous chains](../firms-manual.md#ambiguous-chains).
+**How it showed.** On one FIX connection or WebSocket, a cancel was acked as refused. A replace named that cancel and was rejected, and a third request named the replace. That one was invalid, and after `REFUSED_HALTED` the order stayed open.
 
-**Cause.** The cancel's ack ended its link, so the replace took the cancel's ID for its [root](../chain-roots.md). A root counts only if the session sent it before naming it, and a cancel never does, because it may pass a change of connections.
+**Cause.** The cancel's ack ended its link, so the replace took the cancel's ID for its [root](../chain-roots.md). A root counted only if the session had sent it before naming it, and a cancel never does, because it may pass a change of connections.
 
-| option | why not |
-| --- | --- |
-| Order a cancel like any other action. | Its tag may be of another connection's count, so it proves nothing. |
-| Keep a link to the first ID for each refused cancel. | Not tried. Refused cancels are common, and their links would push out those of failed replaces. |
-| Do so only for `REFUSED_HALTED`. | Not tried. It would cover the orders that are still open, and is the next thing to build. |
+**Fix.** A root also counts if the journal had it when it was named. That needs no link for a refused cancel, and ends [the same bug for an order from HTTP](http-order-chain-is-ambiguous.md).
 
-`FailedLinksTest` shows the answer. The audit names chains in this way, so it can still fail on one when a replace is shed.
+**Cost.** None. A replica of 0.5.0 gives the old answer.
+
+**Test.** `ChainStoriesTest`, and `FailedLinksTest`, which used to assert the wrong answer. The simulator's `ChainAudit` had excused it, and no longer does.

@@ -99,7 +99,7 @@ class Outbox:
     def on_ack(self, ack: Ack) -> None:
         """Any ack of its ID is a call's answer, on whichever connection it comes."""
         name = ack.account, ack.instrument.upper(), ack.client_id or ""
-        self._chains.on_ack(name)
+        self._chains.on_ack(name, ack)
         self._heard_up_to[ack.shard] = max(self._heard_up_to[ack.shard], ack.position)
         for call in list(self._by_name.get(name, ())):
             call.ack, call.state = ack, State.ACKED
@@ -322,6 +322,8 @@ class Outbox:
         is_void = isinstance(outcome, (Rejected, Invalid))
         if is_void and call.use:
             self._chains.on_not_sequenced(call.use)
+        elif isinstance(outcome, Ack) and outcome.repeat and call.use:
+            self._chains.on_repeat(call.use)
         if call.was_sent and call.kind != "cancel" and not (is_void or (isinstance(outcome, Ack) and outcome.repeat)):
             for shard in (outcome.shard,) if isinstance(outcome, Ack) else call.shards:
                 self._passed_up_to[shard] = max(self._passed_up_to[shard], call.count)

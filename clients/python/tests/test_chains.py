@@ -77,8 +77,23 @@ class ChainsTest(CallingTest):
         self.answer(-1, "reject")
         await ends
         await self.assert_cancel_names("b", None)
-        await self.acked(self.new("a"))
+        await self.acked(self.client.new(1, "X", "sell", 1, 1, client_id="a"))
         await self.assert_cancel_names("b", None)
+
+    async def test_an_earlier_programs_amendment_that_is_resubmitted_still_names_its_order(self) -> None:
+        await self.refused(self.replace("a1", "a2"))
+        await self.acked(self.replace("a", "a1"), repeat=True, attempt_tag=0)
+
+        await self.assert_cancel_names("a2", "a1")
+
+    async def test_its_order_does_so_even_while_the_resubmission_has_no_answer_or_is_rejected(self) -> None:
+        await self.refused(self.replace("a", "b"))
+        ends = await self.send(self.new("a"))
+        await self.assert_cancel_names("b", "a")
+        self.answer(-2, "reject")
+        await ends
+
+        await self.assert_cancel_names("b", "a")
 
     async def test_a_ref_id_keeps_the_meaning_that_it_had_at_the_call(self) -> None:
         await self.refused(self.replace("a", "b"))

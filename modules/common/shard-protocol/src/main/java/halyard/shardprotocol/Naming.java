@@ -34,6 +34,8 @@ public final class Naming {
     public long generation;
     /** The shard was at least here before the root was named. It is 0 unless the logon was answered with no rank. */
     public long logonPosition;
+    /** The same as of the request that named the root, in place of that for a connection that has a generation. */
+    public long namedPosition;
 
     public int oldestTag;
     /** Of the request that named the root. */
@@ -93,6 +95,7 @@ public final class Naming {
         session = other.session;
         generation = other.generation;
         logonPosition = other.logonPosition;
+        namedPosition = other.namedPosition;
         oldestTag = other.oldestTag;
         rootTag = other.rootTag;
         ownTag = other.ownTag;
@@ -115,7 +118,8 @@ public final class Naming {
             root.write(out);
             out.writeWord(session, Integer.BYTES);
             out.writeWord(generation, Long.BYTES);
-            out.writeWord(logonPosition, Long.BYTES);
+            // A replica of 0.5.0 takes this for the logon's position, and no action lies under a negative one.
+            out.writeWord(namedPosition != 0 ? -namedPosition : logonPosition, Long.BYTES);
             out.writeWord(oldestTag, Integer.BYTES);
             out.writeWord(rootTag, Integer.BYTES);
             out.writeWord(ownTag, Integer.BYTES);
@@ -141,7 +145,9 @@ public final class Naming {
             readValid(in, root);
             session = (int) in.readWord(Integer.BYTES);
             generation = in.readWord(Long.BYTES);
-            logonPosition = in.readWord(Long.BYTES);
+            long position = in.readWord(Long.BYTES);
+            logonPosition = Math.max(0, position);
+            namedPosition = Math.max(0, -position);
             oldestTag = (int) in.readWord(Integer.BYTES);
             rootTag = (int) in.readWord(Integer.BYTES);
             ownTag = (int) in.readWord(Integer.BYTES);

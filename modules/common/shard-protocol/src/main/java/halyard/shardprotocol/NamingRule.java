@@ -6,7 +6,7 @@ import halyard.orders.ClientId;
 /**
  * Says which order a {@link Naming} means, by the journal alone. Without a root, that is whatever its reference means.
  * With one, the reference may have failed, and either ID may since have gone to another order. So an ID then counts only
- * if the session had sent it before it was named.
+ * if the session had sent it before it was named. A root also counts if the journal had it by then, whoever sent it.
  */
 public final class NamingRule {
     /** One account and instrument of a journal, as far as it has come. */
@@ -69,8 +69,15 @@ public final class NamingRule {
 
     private boolean rootCounts(Naming naming, Journal journal) {
         return naming.rootIsFirstId
+                || wasJournaledBefore(rooted, naming, journal)
                 || wasSentBefore(rooted, naming.rootTag, naming, journal)
                 || (!naming.rootIsReused && wasReadBefore(rooted, naming.rootClientTag, naming, journal));
+    }
+
+    /** The amendment that named the root would have reached this very order. A passed connection's may predate its successor's. */
+    private static boolean wasJournaledBefore(Meaning root, Naming naming, Journal journal) {
+        return root.position <= naming.logonPosition
+                || (root.position <= naming.namedPosition && naming.generation >= journal.generationOf(naming.session));
     }
 
     /** Whether the connection read it before this request. While it holds the session, no successor's action is here. */

@@ -11,6 +11,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.Generation;
+import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.shardprotocol.Naming;
 import java.util.SplittableRandom;
@@ -40,7 +41,7 @@ class ChainRootsTest {
     void anAckEndsOnlyItsOwnLink() {
         shedARun(chains, 1, 2);
 
-        chains.onAck(replace("r1", "r0"));
+        ack(replace("r1", "r0"), 1);
 
         assertThat(ask("r1").hasRoot()).isFalse();
         assertThat(ask("r2").root).hasToString("r0");
@@ -176,9 +177,52 @@ class ChainRootsTest {
         chains.note(order, null);
         chains.note(replace("b", "a"), null);
         order.attemptTag = 8;
+        order.price++;
         chains.note(order, null);
 
         assertThat(ask("b").rootClientTag).isEqualTo(7);
+    }
+
+    @Test
+    void butTakesThatOfItsOrdersResend() {
+        Action order = order("a");
+        order.attemptTag = 7;
+        chains.note(order, null);
+        chains.note(replace("b", "a"), null);
+        order.attemptTag = 8;
+        chains.note(order, null);
+
+        assertThat(ask("b").rootClientTag).isEqualTo(8);
+        assertThat(ask("b").rootIsReused).isFalse();
+    }
+
+    @Test
+    void anAckedLinkStaysOnlyIfItWasSequencedAheadOfItsOrder() {
+        chains.note(order("a"), null);
+        chains.note(replace("ahead", "a"), null);
+        chains.note(replace("behind", "a"), null);
+
+        ack(order("a"), 2);
+        ack(replace("behind", "a"), 3);
+        ack(replace("ahead", "a"), 1);
+
+        assertThat(ask("ahead").root).hasToString("a");
+        assertThat(ask("behind").hasRoot()).isFalse();
+    }
+
+    @Test
+    void aResendIsKnownBehindAThousandRejectedOrdersAndAnyNumberOfAckedOnes() {
+        chains.note(order("a"), null);
+        for (int i = 1; i <= 10_000; i++) {
+            chains.note(order("o" + i), null);
+            if (i > 1000) {
+                ack(order("o" + i), i);
+            }
+        }
+        chains.note(replace("b", "a"), null);
+        chains.note(order("a"), null);
+
+        assertThat(ask("b").rootIsReused).isFalse();
     }
 
     @Test
@@ -225,6 +269,12 @@ class ChainRootsTest {
                 () -> isSharer,
                 budget,
                 new SplittableRandom(firm));
+    }
+
+    /** It met no open order. */
+    private void ack(Action action, long position) {
+        action.session = SessionKey.of(1, 1);
+        chains.onAck(action, new Result(), position);
     }
 
     private void reject(Action unheard) {

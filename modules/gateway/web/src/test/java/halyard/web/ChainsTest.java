@@ -120,7 +120,7 @@ class ChainsTest extends VenueTest {
             String order = with(order(128, "I3", "a", "buy", "5", "1"), "'type':'new','attempt_tag':9");
             stream.sendAnything(with(order, "'deadline_ns':'1','resubmission':false"));
             stream.sendAnything(with(action(128, "b", "a"), "'type':'replace','attempt_tag':8," + EXPIRED));
-            stream.sendAnything(order);
+            stream.sendAnything(with(order(128, "I3", "a", "buy", "6", "1"), "'type':'new','attempt_tag':9"));
             assertHas(nextAck(stream), "{'outcome':'rested'}");
             stream.sendAnything(with(action(128, "c", "b"), "'type':'cancel','attempt_tag':7,'request':'77'"));
 

@@ -107,13 +107,12 @@ final class FailedLinksTest extends FixScenario {
     }
 
     @Test
-    void aChainThatBeganWithARefusedCancelTouchesNothingAndTheFirstIdWorks() {
+    void aChainThatBeganWithARefusedCancelIsFollowed() {
         ask(client, "F", "11=ends|41=x|1=1|55=I1");
         assertThat(ask(client, "F", "11=late|41=x|1=1|55=I1")).contains("REFUSED_NO_OPEN_ORDER");
         ask(client, "G", "11=failed|41=late|1=1|55=I1|38=1|40=2|44=0.00001");
 
-        assertThat(ask(client, "F", "11=c|41=failed|1=1|55=I1")).contains("|35=j|", "no order was touched");
-        assertThat(ask(client, "F", "11=c|41=failed|20010=x|1=1|55=I1")).contains("|35=9|", "|39=4|");
+        assertThat(ask(client, "F", "11=c|41=failed|1=1|55=I1")).contains("|35=9|", "|39=4|");
     }
 
     @Test

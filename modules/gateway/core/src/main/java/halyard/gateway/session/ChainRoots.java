@@ -6,7 +6,11 @@ import halyard.gateway.orders.Name;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.Generation;
+import halyard.orders.Outcome;
+import halyard.orders.Result;
 import halyard.orders.SessionKey;
+import halyard.shardprotocol.Meaning;
 import halyard.shardprotocol.Naming;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * A FIX or WebSocket client may name an amendment that has no ack, and the primary may never hear of that one. So its
  * connection remembers the ID that each such chain began with, and counts its requests in their attempt tags. This only
  * repeats the client's own words: the {@link halyard.shardprotocol.NamingRule} decides what they mean.
+ *
+ * <p>A link lasts until the journal can say the same. An order that is sent again with the same terms is the same order.
  */
 public final class ChainRoots {
 
@@ -40,6 +46,7 @@ public final class ChainRoots {
 
     /**
      * @param namedAt the count of the request that named it
+     * @param namedPosition its shard was at least here when that request was read
      * @param clientTag of the new order that had its ID then, if the client gave one
      * @param logon the positions that are known to lie before that request
      * @param usesBefore how often its ID had been given by then
@@ -49,6 +56,7 @@ public final class ChainRoots {
             Name name,
             boolean isFirstId,
             long namedAt,
+            long namedPosition,
             int clientTag,
             LogonPositions logon,
             Uses uses,
@@ -56,6 +64,16 @@ public final class ChainRoots {
             boolean isResent) {
         boolean isReused() {
             return uses.given != usesBefore;
+        }
+
+        /** The resend of its order stands for the attempt that was named. */
+        boolean followsAResend() {
+            return !isReused() && uses.countAfterResend > namedAt;
+        }
+
+        /** Whether an amendment that was sequenced here came ahead of its order, so that the journal will never join them. */
+        boolean wasAwaitedAt(long position) {
+            return !isReused() && uses.terms != UnackedOrders.NONE && position < uses.ackedAt;
         }
     }
 
@@ -65,7 +83,18 @@ public final class ChainRoots {
     /** Of an ID, for as long as it is some link's root. */
     private static final class Uses {
         int links;
+        /** Not counting the resends of an order. */
         long given;
+        /** Of the order that this connection last gave it to, if that had no ack when it was named. */
+        long terms;
+
+        long countAfterResend;
+        int clientTagOfResend;
+        long ackedAt = Long.MAX_VALUE;
+
+        Uses(long terms) {
+            this.terms = terms;
+        }
     }
 
     private final int session;
@@ -93,6 +122,7 @@ public final class ChainRoots {
     /** The links whose ID has since been given in an unheard scope, by which name. They count again if that is not denied. */
     private final Map<Name, Name> suspended = new HashMap<>();
 
+    private final UnackedOrders unacked;
     private final Naming ofNewOrder = new Naming();
     private long count;
     /** Null until the client gives a tag of its own. */
@@ -118,6 +148,7 @@ public final class ChainRoots {
         this.budget = budget;
         seed = random.nextLong();
         firstTag = random.nextInt(Action.MAX_ATTEMPT_TAG);
+        unacked = new UnackedOrders(seed, budget, SessionKey.firm(session));
     }
 
     public boolean isEmpty() {
@@ -213,15 +244,28 @@ public final class ChainRoots {
         suspended.values().removeIf(nameOf(names, names.clientId)::equals);
     }
 
-    /** From now on the journal says what the action's ID means. */
-    public void onAck(Action action) {
-        if (!links.isEmpty()) {
-            unlink(nameOf(action, action.clientId));
+    /** From now on the journal says what the action's ID means, unless it is an amendment whose order may still come. */
+    public void onAck(Action action, Result result, long position) {
+        if (!action.hasRef()) {
+            unacked.onAck(action);
+        }
+        if (links.isEmpty()) {
+            return;
+        }
+        Name name = nameOf(action, action.clientId);
+        Uses uses = usesOfRoots.get(name);
+        if (uses != null) {
+            uses.ackedAt = position;
+        }
+        Link link = links.get(name);
+        if (link != null && !(metNoOrder(action, result, link.root) && link.root.wasAwaitedAt(position))) {
+            unlink(name);
         }
     }
 
     public void close() {
         List.copyOf(links.keySet()).forEach(this::unlink);
+        unacked.close();
     }
 
     private @Nullable Naming note(Action action, @Nullable Link via, @Nullable ClientId firstId, boolean isResent) {
@@ -233,6 +277,8 @@ public final class ChainRoots {
         // A sharer's amendments never count as earlier, so a root would only refuse those that were sequenced.
         if (naming != null && !sendsAsSharer.getAsBoolean() && (via != null || !action.refId.equals(action.clientId))) {
             link(action, via != null ? via.root : newRoot(action, naming, isResent));
+        } else if (naming == null && action.instrument > ANY_SCOPE) {
+            noteOrder(action);
         } else {
             onOtherUse(action);
         }
@@ -240,6 +286,28 @@ public final class ChainRoots {
             action.attemptTag = tagOf(count++);
         }
         return naming == null ? ofNewOrder : naming;
+    }
+
+    /** A cancel that comes first ends its order as that arrives, except in a halt. Another sender's amendment is none of this chain's. */
+    private boolean metNoOrder(Action action, Result result, Root root) {
+        return action.hasRef()
+                && result.orderId == 0
+                && action.refId.equals(root.name.id)
+                && (Meaning.orderedSessionOf(action) == session || result.outcome == Outcome.REFUSED_HALTED);
+    }
+
+    private void noteOrder(Action order) {
+        long terms = unacked.note(order);
+        Uses uses = links.isEmpty() ? null : usesOfRoots.get(nameOf(order, order.clientId));
+        if (uses != null && uses.terms == terms) {
+            uses.countAfterResend = count + 1;
+            uses.clientTagOfResend = order.attemptTag;
+            return;
+        }
+        onOtherUse(order);
+        if (uses != null) {
+            uses.terms = terms;
+        }
     }
 
     private void noteClientTag(Action action) {
@@ -266,14 +334,19 @@ public final class ChainRoots {
             naming.rootIsReused = root.isReused();
             naming.session = session;
             naming.generation = generation.getAsLong();
-            naming.logonPosition = root.logon.ofShardWith(scope.instrument);
+            if (naming.generation == Generation.NONE) {
+                naming.logonPosition = root.logon.ofShardWith(scope.instrument);
+            } else {
+                naming.namedPosition = root.namedPosition;
+            }
             naming.oldestTag = tagOf(oldestCount());
-            naming.rootTag = tagOf(Math.max(root.namedAt, oldestCount()));
+            long namedAt = root.followsAResend() ? Math.min(root.uses.countAfterResend, count) : root.namedAt;
+            naming.rootTag = tagOf(Math.max(namedAt, oldestCount()));
             naming.ownTag = tagOf(count);
             if (clientTags != null && scope.instrument > ANY_SCOPE) {
                 naming.readPosition = knownPosition.applyAsLong(scope.instrument);
                 naming.referenceClientTag = via.clientTag;
-                naming.rootClientTag = root.clientTag;
+                naming.rootClientTag = root.followsAResend() ? root.uses.clientTagOfResend : root.clientTag;
             }
         }
         return naming;
@@ -301,9 +374,11 @@ public final class ChainRoots {
         ClientId id = naming.reference.copy();
         // If an unheard scope is denied, a use in any other will have been a reuse.
         Name name = amendment.instrument < ANY_SCOPE ? vagueNameOf(ANY_SCOPE, id) : nameOf(amendment, id);
-        Uses uses = usesOfRoots.computeIfAbsent(name, absent -> new Uses());
+        Uses uses = usesOfRoots.computeIfAbsent(name, absent -> new Uses(unacked.termsOf(amendment, id)));
         int clientTag = clientTagOfOrder(amendment, name.id, Action.NO_ATTEMPT);
-        return new Root(name, naming.isFirstId, count, clientTag, logonPositions.get(), uses, uses.given, isResent);
+        long position = amendment.instrument > ANY_SCOPE ? knownPosition.applyAsLong(amendment.instrument) : 0;
+        return new Root(
+                name, naming.isFirstId, count, position, clientTag, logonPositions.get(), uses, uses.given, isResent);
     }
 
     private void link(Action amendment, Root root) {
@@ -341,6 +416,7 @@ public final class ChainRoots {
         Uses uses = usesOfRoots.get(name);
         if (uses != null) {
             uses.given++;
+            uses.terms = UnackedOrders.NONE;
         }
     }
 

@@ -266,7 +266,7 @@ public final class OrderEntry extends QuietClient {
 
     private void takeAck(EventReader event, boolean repeat) {
         if (event.stepKind == StepKind.ACTION) {
-            session.chains.onAck(event.action);
+            session.chains.onAck(event.action, event.result, event.position);
         }
         if (repeat && event.stepKind == StepKind.ACTION) {
             withholdsRepeat = wouldPassOlderReports(event);

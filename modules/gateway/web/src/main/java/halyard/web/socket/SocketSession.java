@@ -197,7 +197,7 @@ final class SocketSession implements Client {
     private void takeAnswer(long request, EventReader event, boolean repeat, boolean isOriginal) {
         boolean isOfMassQuote = MassQuotes.owns(request);
         if (!isOfMassQuote) {
-            session.chains.onAck(event.action);
+            session.chains.onAck(event.action, event.result, event.position);
         }
         sendAck(isOfMassQuote ? NO_REQUEST : request, event, repeat, repeat && isOriginal ? "original" : null);
         if (isOfMassQuote) {

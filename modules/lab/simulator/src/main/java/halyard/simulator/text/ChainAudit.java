@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An amendment reaches the order that its sender named, or none. A client that gives no ID twice does reach it. A request's
+ * An amendment reaches the order that its sender named, or none. It does reach it, but for the cases that the manual lists. A request's
  * <em>chain</em> is itself, then its connection's latest request with the ID that it names, and so on while those are amendments.
  */
 final class ChainAudit {
@@ -50,7 +50,7 @@ final class ChainAudit {
             venue.findings.require(
                     request.answer != Answer.INVALID
                             || request.flaw != Flaw.NONE
-                            || (chainOf(request).size() > 1 && !isOrderly(request))
+                            || (request.isCalledAmbiguous && mayBeAmbiguous(request))
                             || mayBeCheckedAgainstADuplicate(request)
                             || mayDropAStop(request),
                     Promise.CHAINS_ARE_FOLLOWED,
@@ -83,7 +83,7 @@ final class ChainAudit {
         }
         return chainOf(request).stream()
                 .anyMatch(naming -> firstId.equals(orderOf(naming.namedId, position))
-                        && (namesAnEarlierOwnId(naming) || (!naming.equals(request) && mayHaveSeenReport(naming))));
+                        && (namesAnEarlierOwnId(naming) || (!naming.equals(request) && mayHaveHeardOfNamed(naming))));
     }
 
     /** An ID that its connection has given again may be another order's, which would be cancelled as it arrives. */
@@ -91,7 +91,7 @@ final class ChainAudit {
         return cancel.namedId.equals(id)
                 || chainOf(cancel).stream()
                         .anyMatch(naming -> naming.namedId.equals(id)
-                                && usesBefore(cancel, id).allMatch(use -> use.number < naming.number));
+                                && usesBefore(cancel, id).allMatch(use -> wasSentBefore(use, naming)));
     }
 
     private @Nullable String promisedOrder(Request request, long position) {
@@ -99,25 +99,75 @@ final class ChainAudit {
         if (chain.size() == 1) {
             return orderOf(request.namedId, position);
         }
-        return isOrderly(request) ? orderOf(chain.get(chain.size() - 1).namedId, position) : null;
+        return isInDoubt(chain) || chain.stream().anyMatch(naming -> namesADeadEnd(naming, firstOf(chain)))
+                ? null
+                : orderOf(firstOf(chain).namedId, position);
     }
 
-    /** Whether the chain is one of FIX 4.4's: no ID goes to two requests, and it begins with its own session's order, sent once. */
-    private boolean isOrderly(Request request) {
+    /** Only a request that names an ID for which its connection has had no ack of a met order, and only in a listed case. */
+    private boolean mayBeAmbiguous(Request request) {
         List<Request> chain = chainOf(request);
-        Request first = chain.get(chain.size() - 1);
-        Sequenced root = history.entry(first.namedId);
-        return root != null
-                && sent.usesOf(root.id()).stream().allMatch(use -> use.isOrdered)
-                && namesAnEarlierOwnId(first)
-                && !namesAReusedId(first)
-                && chain.stream().allMatch(naming -> naming.isOrdered && namesOneRequest(naming))
-                && chain.stream().map(naming -> history.entry(naming.namedId)).allMatch(this::leadsOn);
+        return chain.size() > 1 && !wasKnownToMeanAnOrder(request) && isInDoubt(chain);
     }
 
-    /** A cancel may pass its order, and an amendment that met no order was rejected. */
-    private boolean leadsOn(@Nullable Sequenced link) {
-        return link == null || (link.action().kind != ActionKind.CANCEL && orderOf(link.id(), link.position()) != null);
+    private boolean wasKnownToMeanAnOrder(Request request) {
+        return orderOf(request.namedId, Long.MAX_VALUE) != null
+                && usesBefore(request, request.namedId).allMatch(use -> wasAckedBefore(use, request));
+    }
+
+    /** The cases of docs/http.md, under "An ID that has no ack". */
+    private boolean isInDoubt(List<Request> chain) {
+        return chain.stream().anyMatch(naming -> !naming.isOrdered || namesTwoRequests(naming))
+                || beginsWithAnUnheardId(firstOf(chain));
+    }
+
+    /** A resend is the same request. But an amendment that another connection got sequenced may have become the chain's root. */
+    private boolean namesTwoRequests(Request request) {
+        List<Request> uses = sent.usesOf(request.namedId);
+        return (uses.size() > 1 && !uses.stream().allMatch(uses.get(0)::isSameAs))
+                || (uses.size() > 1
+                        && history.entry(request.namedId) != null
+                        && !uses.stream().allMatch(use -> use.connection.equals(request.connection)));
+    }
+
+    /** Its connection had not sent that ID, and its session's holder may have sent it too late for the gateway to have heard. */
+    private boolean beginsWithAnUnheardId(Request first) {
+        List<Request> uses = sent.usesOf(first.namedId);
+        if (usesBefore(first, first.namedId).anyMatch(use -> use.isOrdered || wasAckedBefore(use, first))) {
+            return false;
+        }
+        Sequenced root = history.entry(first.namedId);
+        return uses.size() > 1
+                || (root != null
+                        && !(uses.get(0).isOrdered
+                                && root.action().kind != ActionKind.CANCEL
+                                && namesAnEarlierOwnId(first)));
+    }
+
+    /** A cancel that came first has ended its order. A replace that did is known only to the connection that sent both. */
+    private boolean namesADeadEnd(Request naming, Request first) {
+        Sequenced link = history.entry(naming.namedId);
+        return !naming.equals(first)
+                && link != null
+                && orderOf(link.id(), Long.MAX_VALUE) == null
+                && (link.action().kind == ActionKind.CANCEL
+                        || usesBefore(first, first.namedId).noneMatch(use -> use.isOrdered && use.flaw == Flaw.NONE));
+    }
+
+    private static Request firstOf(List<Request> chain) {
+        return chain.get(chain.size() - 1);
+    }
+
+    private static boolean wasAckedBefore(Request use, Request later) {
+        return use.answeredNs < later.sentNs && !use.hasFailed() && use.answer != Answer.IN_DOUBT;
+    }
+
+    /** It, or an order of which it is a resend on the connection of the later request. */
+    private boolean wasSentBefore(Request use, Request later) {
+        return use.number < later.number
+                || (!use.action.hasRef()
+                        && use.connection.equals(later.connection)
+                        && usesBefore(later, use.id).anyMatch(use::isSameAs));
     }
 
     /** The first ID of the order that an ID means at a position, if any. */
@@ -169,27 +219,26 @@ final class ChainAudit {
     private boolean namesAnEarlierOwnId(Request request) {
         Sequenced named = Objects.requireNonNull(history.entry(request.namedId));
         return named.session() == request.connection.session
-                && sent.sourcesOf(named).stream().anyMatch(source -> source.number < request.number);
+                && sent.sourcesOf(named).stream().anyMatch(source -> wasSentBefore(source, request));
     }
 
-    /** A FIX gateway takes an ID for what its session's reports have shown it to be. */
-    private boolean mayHaveSeenReport(Request request) {
-        return request.connection instanceof FixConnection
-                && !surelyHasLink(request)
+    /** A gateway takes an ID for what the journal had under it, unless the session had moved on. FIX goes by its reports even then. */
+    private boolean mayHaveHeardOfNamed(Request request) {
+        return !surelyHasLink(request)
                 && sent.sourcesOf(Objects.requireNonNull(history.entry(request.namedId))).stream()
-                        .anyMatch(source -> source.sentNs < request.answeredNs && !follows(source, request));
+                        .anyMatch(source -> source.sentNs < request.answeredNs
+                                && !follows(source, request)
+                                && (request.connection instanceof FixConnection || !succeeds(source, request)));
+    }
+
+    private static boolean succeeds(Request later, Request request) {
+        return later.isOrdered
+                && later.connection.session == request.connection.session
+                && later.number > request.number;
     }
 
     private static boolean follows(Request later, Request request) {
         return later.connection.equals(request.connection) && later.number >= request.number;
-    }
-
-    /** A resend is the same request. But one that another connection got sequenced may have become the chain's root. */
-    private boolean namesOneRequest(Request request) {
-        List<Request> uses = sent.usesOf(request.namedId);
-        return uses.stream().map(use -> use.namedId).distinct().count() <= 1
-                && (history.entry(request.namedId) == null
-                        || uses.stream().allMatch(use -> use.connection.equals(request.connection)));
     }
 
     private boolean namesAReusedId(Request request) {

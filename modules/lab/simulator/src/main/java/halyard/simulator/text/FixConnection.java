@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.base.Caller;
 import halyard.runtime.Link;
 import halyard.simulator.Milestone;
 import halyard.simulator.SimulationFailure;
@@ -173,6 +174,7 @@ final class FixConnection extends Connection {
             request.answer = Answer.NONE;
             onReportOf(request.id);
         }
+        request.isCalledAmbiguous = refusal.text(Tag.TEXT).contains(Caller.AMBIGUOUS);
         onAnswer(request, answer);
     }
 

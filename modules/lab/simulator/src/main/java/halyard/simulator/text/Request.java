@@ -1,6 +1,8 @@
 package halyard.simulator.text;
 
 import halyard.orders.Action;
+import halyard.orders.OrderTerms;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,9 @@ final class Request {
     FixMessage statusReport;
 
     Answer answer = Answer.NONE;
+    /** Its answer said that its chain is ambiguous. */
+    boolean isCalledAmbiguous;
+
     long answeredNs = Long.MAX_VALUE;
 
     Request(Action action, Flaw flaw, boolean isResubmission, Connection connection, long sentNs) {
@@ -72,6 +77,25 @@ final class Request {
     /** Whether its sender was told that it was not sequenced and never will be. */
     boolean hasFailed() {
         return answer == Answer.REJECTED || answer == Answer.INVALID;
+    }
+
+    /** Whether one is a resend of the other, if they have one ID. */
+    boolean isSameAs(Request other) {
+        return action.hasRef()
+                ? namedId.equals(other.namedId)
+                : !other.action.hasRef()
+                        && flaw == Flaw.NONE
+                        && other.flaw == Flaw.NONE
+                        && action.side == other.action.side
+                        && action.timeInForce == other.action.timeInForce
+                        && action.price == other.action.price
+                        && action.quantity == other.action.quantity
+                        && termsOf(action).equals(termsOf(other.action));
+    }
+
+    private static List<Object> termsOf(Action order) {
+        OrderTerms terms = order.terms();
+        return List.of(terms.stopPrice, terms.peak, terms.expiresMicros, terms.selfTrade);
     }
 
     /** Whether, going by its session and terms, it could be what the journal has under its ID. */

@@ -3,6 +3,7 @@ package halyard.simulator.text;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import halyard.gateway.base.Caller;
 import halyard.runtime.Link;
 import halyard.simulator.SimulationFailure;
 import halyard.venue.Service;
@@ -98,7 +99,11 @@ final class WebSocketConnection extends Connection {
             case "later_generation" ->
                 client.onLaterGeneration(message.path("generation").asLong());
             case "close" -> onClose(message);
-            default -> onAnswer(requestOf(message), Json.answerIn(message));
+            default -> {
+                Request request = requestOf(message);
+                request.isCalledAmbiguous = message.path("reason").asText().contains(Caller.AMBIGUOUS);
+                onAnswer(request, Json.answerIn(message));
+            }
         }
     }
 
