@@ -58,7 +58,8 @@ class _Market:
     def judge_trades(self, told: Trades, may_start_late: bool) -> Iterator[str]:
         if told.in_stream:
             due = self._trades_in(told.after, told.through)
-            due = due[len(due) - len(told.trades):] if may_start_late and told.trades else due
+            if may_start_late and len(told.trades) > len(due):  # With the last fills of the number before.
+                due = self._trades_in(told.after - 1, told.through)[-len(told.trades):]
         else:
             due = self._trades_in(self._sequence_at(told.after), self._sequence_at(told.through))[-LATEST_TRADES:]
         if told.trades != due:

@@ -6,8 +6,8 @@
 
 **Cause.** The tape keeps 100 entries, and a stream left out a sequence number whose first fills were gone.
 
-**Fix.** A first message may begin inside a sequence number. Later ones still show that as a gap.
+**Fix.** A first message may begin inside a sequence number. It [doesn't claim that number](reconnected-viewer-sees-no-gap.md).
 
 **Cost.** None.
 
-**Test.** `ShardTradesTest.butAFirstOneHasTheLatestHundred`.
+**Test.** `ShardTradesTest.butAFirstOneHasTheLatestHundredAndDoesNotClaimTheirNumber`.

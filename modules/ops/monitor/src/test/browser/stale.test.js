@@ -154,7 +154,7 @@ test("a deposed primary is not shown beside the new one", async () => {
 });
 
 /** Reloads the page with a stream, and returns the way to send more on that. */
-async function stream(price = "1.50", quantity = "3") {
+async function stream(price = "1.50", quantity = "3", isCurrent = true) {
   /** @type {import("playwright-core").WebSocketRoute | undefined} */
   let latest;
   /** @param {object} message */
@@ -166,6 +166,7 @@ async function stream(price = "1.50", quantity = "3") {
     socket.onMessage((request) => {
       latest = socket;
       [
+        { type: "market_heartbeat", current: isCurrent },
         { type: "market_depth", sequence: "9", bids: side, asks: side },
         { type: "market_status", state: "open", phase: "closing", indicative_price: price, indicative_quantity: quantity },
         { type: "market_trades", trades: [{ trade_id: "1-8-0", sequence: "8", time_micros: "0", price, quantity, taker_side: "buy" }], busts: [] },
@@ -175,7 +176,7 @@ async function stream(price = "1.50", quantity = "3") {
     }),
   );
   await page.reload();
-  await sees("#book-note", "at sequence 9");
+  await sees("#book-note", isCurrent ? "at sequence 9" : "at sequence 7");
   return send;
 }
 
@@ -198,6 +199,48 @@ test("a stream that is no longer current gives way to the gateways' answers", as
   send({ type: "market_heartbeat", current: false });
   await sees("#book-note", "at sequence 7");
   await sees("#price-note", "Not live");
+});
+
+test("a cut-off node's first book is not shown until that node is current", async () => {
+  const send = await stream("1.50", "3", false);
+  venue.states.set("AAA", "halted");
+  await sees("#book-state", "halted");
+  assert.equal(await page.locator("#chart g, #ticker b").count(), 0);
+  assert.match(await page.innerText("#book-note"), /at sequence 7/);
+
+  const beats = setInterval(() => send({ type: "market_heartbeat", current: true }), 100);
+  await sees("#book-note", "at sequence 9").finally(() => clearInterval(beats));
+});
+
+test("a delisting shows while its stream goes on", async () => {
+  const send = await stream();
+  const beats = setInterval(() => send({ type: "market_heartbeat", current: true }), 100);
+  venue.delisted = "AAA";
+  await sees("#book-state", "delisted").finally(() => clearInterval(beats));
+});
+
+test("what a key has streamed goes at sign-out", async () => {
+  await signIn();
+  await stream();
+  await page.routeWebSocket(/market/, () => {});
+  await page.click("#sign-out");
+  await page.locator("#chart g").waitFor({ state: "detached" });
+  assert.equal(await page.locator("#ticker b").count(), 0);
+});
+
+test("no ordinary number is broken or cut off, at any width", async () => {
+  await stream("123456.78", "12345");
+  for (const width of [320, 360, 390, 401, 760, 1101, 1280, 1400]) {
+    await page.setViewportSize({ width, height: 740 });
+    const spoilt = await page.locator("#book td, #trades td, html, section").evaluateAll((all) =>
+      all.filter((each) => {
+        const text = document.createRange();
+        text.selectNodeContents(each);
+        return each.tagName === "TD" ? text.getClientRects().length > 1 : each.scrollWidth > each.clientWidth;
+      }).map((each) => each.id || each.tagName),
+    );
+    assert.deepEqual(spoilt, [], `at ${width} px`);
+  }
 });
 
 test("long decimals and the shards fit a phone", async () => {

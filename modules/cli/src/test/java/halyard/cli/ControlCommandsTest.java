@@ -471,6 +471,34 @@ class ControlCommandsTest {
 
     @Test
     @Order(6)
+    void aBustAfterAMissedCloseListsNoClosingPrice() {
+        try (HalyardClient client = builder(8, 1).connect()) {
+            var trades = new ArrayList<TradeId>();
+            for (long ticks : new long[] {100, 101}) {
+                run("instrument open I0302").succeeds();
+                buy(client, "I0302", "b" + ticks, 1, ticks);
+                Request sell =
+                        Request.limit(client.listing().firstAccount() + 1, "I0302", "s" + ticks, Side.SELL, 1, ticks);
+                trades.add(client.submit(sell).join().fills().get(0).tradeId());
+                run("auction call I0302 --kind closing --seconds 600").succeeds();
+                if (ticks == 100) {
+                    run("auction uncross I0302").succeeds();
+                }
+                run("end-of-day").succeeds();
+            }
+            run("desk bust I0302 --trade " + trades.get(1)).succeeds();
+        }
+
+        assertThat(JournalCommandTest.journal("controls", "--dir", folder)
+                        .succeeds()
+                        .lines())
+                .filteredOn(row -> row.contains("price_corrected,I0302"))
+                .isNotEmpty()
+                .noneMatch(row -> row.contains("closing="));
+    }
+
+    @Test
+    @Order(6)
     void aBustTakesBackThePricesThatItsTradeGave() {
         try (HalyardClient client = builder(8, 1).connect()) {
             var trades = new ArrayList<TradeId>();

@@ -16,6 +16,8 @@ const STATES = { halted: "Halted", cancel_only: "Cancel-only", call: "In a call"
 const PHASES = { opening: "opening call", reopening: "reopening call", closing: "closing call", volatility: "volatility call", held: "call on hold" };
 /** @type {Set<string | undefined>} From the header's answers, since the stream of one book calls them halted. */
 const delistedSymbols = new Set();
+/** A stream says nothing more of a halted book, so its state is shown again with each of those answers. */
+let showStateAgain = () => {};
 
 /** @param {Market[]} markets */
 export function showHalts(markets) {
@@ -31,6 +33,7 @@ export function showHalts(markets) {
     const answer = await get(`${url}/v1/instruments/status`);
     delistedSymbols.clear();
     answer.statuses.filter((status) => status.delisted).forEach(({ instrument }) => delistedSymbols.add(instrument));
+    showStateAgain();
     known = describe(answer);
     show(byId("halts"), known === "" ? [] : [known]);
     freshness.renew(askedMs);
@@ -58,7 +61,9 @@ export function showState(markets, picked, isStreamed) {
   const freshness = new Freshness(showUnknown);
 
   /** @param {Status} status */
-  function showStatus({ state, phase = "continuous", indicative_price: price, indicative_quantity: quantity }) {
+  function showStatus(status) {
+    const { state, phase = "continuous", indicative_price: price, indicative_quantity: quantity } = status;
+    showStateAgain = () => void (isStreamed() && showStatus(status));
     if (delistedSymbols.has(picked())) {
       showPill("delisted", "quiet");
       return;

@@ -12,6 +12,7 @@ import { MarketStream } from "./stream.js";
 
 const ROWS = 10;
 const CANDLES = 300;
+const LONGEST_UNBROKEN = 10;
 const NO_ANSWER = "Not live: no gateway answers.";
 
 /**
@@ -37,6 +38,8 @@ export function showMarket(markets, streamUrls, key) {
   let streamedTrades = [];
   /** @type {Candle[]} */
   let candles = [];
+  /** What a key has let it show goes with that key. */
+  let streamedKey = key();
   const stream = new MarketStream(streamUrls, ROWS, onStreamed, (needsKey) =>
     markStale("price", needsKey ? "Sign in to see it: this venue's streams need a key." : "Not live."),
   );
@@ -156,6 +159,11 @@ export function showMarket(markets, streamUrls, key) {
   void repeat(async () => {
     // An unseen book is not worth the stream of events that a gateway follows for it.
     stream.watch(document.hidden ? undefined : picked(), key());
+    if (key() !== streamedKey) {
+      streamedKey = key();
+      showChart([]);
+      showTicker(undefined);
+    }
     if (document.hidden || (stream.isLive && !listIsDue)) {
       return;
     }
@@ -221,7 +229,7 @@ function showDepth({ sequence, bids, asks }) {
    */
   const rows = (levels, tone) =>
     levels.map(({ price, quantity, orders }, index) => {
-      const cells = [html("td", `number ${tone}`, price), html("td", "number", quantity), html("td", "number quiet", String(orders))];
+      const cells = [decimalCell(price, tone), decimalCell(quantity), html("td", "number quiet", String(orders))];
       const row = html("tr", "", ...(levels === bids ? cells.reverse() : cells));
       row.style.setProperty("--share", `${((100 * sizeOf(levels.slice(0, index + 1))) / deepest).toFixed(1)}%`);
       return row;
@@ -229,6 +237,11 @@ function showDepth({ sequence, bids, asks }) {
   byId("bids").replaceChildren(...rows(bids, "good"));
   byId("asks").replaceChildren(...rows(asks, "bad"));
   markLive("book", `${bids.length + asks.length === 0 ? "empty " : ""}at sequence ${sequence}`);
+}
+
+/** @param {string} decimal */
+function decimalCell(decimal, tone = "") {
+  return html("td", `number ${tone} ${decimal.length > LONGEST_UNBROKEN ? "long" : ""}`, decimal);
 }
 
 /** @param {Level[]} levels */
@@ -244,8 +257,8 @@ function tradeRow(trade) {
     "",
     html("td", "quiet", timeOfDay(Number(trade.time_micros) / 1000)),
     html("td", tone, trade.taker_side),
-    html("td", `number ${tone}`, trade.price),
-    html("td", "number", trade.quantity),
+    decimalCell(trade.price, tone),
+    decimalCell(trade.quantity),
     html("td", "number quiet", trade.sequence),
   );
 }

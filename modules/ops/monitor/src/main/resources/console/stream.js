@@ -27,6 +27,8 @@ export class MarketStream {
   #timer;
   /** @type {Map<string, Streamed[]>} by type, until each has come */
   #first = new Map();
+  /** Its node has said that what it sends is not current. */
+  #isBehind = false;
   /** Whether what it has shown is current. */
   isLive = false;
 
@@ -63,6 +65,7 @@ export class MarketStream {
     this.#socket?.close();
     this.#socket = undefined;
     this.#first.clear();
+    this.#isBehind = false;
     this.isLive = false;
     this.#onEnd(needsKey);
     if (this.#symbol !== undefined && this.#urls.length > 0) {
@@ -93,9 +96,13 @@ export class MarketStream {
     }
     if (this.isLive) {
       this.#onMessage(message, false);
-    } else if ("instrument" in message) {
-      this.#first.set(message.type, [...(this.#first.get(message.type) ?? []), message]);
-      this.isLive = this.#first.size === CHANNELS.length;
+    } else {
+      if (message.type === "market_heartbeat") {
+        this.#isBehind = !message.current;
+      } else {
+        this.#first.set(message.type, [...(this.#first.get(message.type) ?? []), message]);
+      }
+      this.isLive = this.#first.size === CHANNELS.length && !this.#isBehind;
       if (this.isLive) {
         this.#first.forEach((messages) => messages.forEach((each, index) => this.#onMessage(each, index === 0)));
       }

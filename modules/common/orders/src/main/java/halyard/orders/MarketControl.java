@@ -112,10 +112,14 @@ public sealed interface MarketControl extends Control {
         }
     }
 
-    /** One side of a trade. Its session hears the bust if it heard the fill, which it did unless its firm had lost the account. */
+    /** One side of a trade. Its session hears the bust if {@code heardFill}, which 0.4.0 left out where its firm had lost the account. */
     record Party(int account, int session, ClientId id, long orderId, boolean heardFill) {
         public Party(int account, int session, ClientId id, long orderId) {
             this(account, session, id, orderId, true);
+        }
+
+        Party told() {
+            return new Party(account, session, id, orderId);
         }
 
         public Party {
@@ -167,8 +171,22 @@ public sealed interface MarketControl extends Control {
             this(instrument, sequence, index, position, epoch, price, quantity, takerSide, buyer, seller, NO_REPLACER);
         }
 
-        /** In the form that every node of a shard at this level can read. */
+        /** In the form that a shard at this level takes. Later levels tell even a session from which the fill was withheld. */
         public Bust forLevel(int featureLevel) {
+            if (featureLevel >= FeatureLevel.WHOLE_REPORTS) {
+                return new Bust(
+                        instrument,
+                        sequence,
+                        index,
+                        position,
+                        epoch,
+                        price,
+                        quantity,
+                        takerSide,
+                        buyer.told(),
+                        seller.told(),
+                        replacer);
+            }
             return featureLevel >= FeatureLevel.DESCRIBED_BUSTS
                     ? this
                     : new Bust(instrument, sequence, index, position, epoch, price, quantity, takerSide, buyer, seller);

@@ -37,6 +37,14 @@ class UnheardFillTest {
                 .allMatch(bust -> !bust.buyer().heardFill() && bust.seller().heardFill());
     }
 
+    @Test
+    void butOneThatIsMadeAfterTheUpgradeTellsBoth() {
+        Bust ofWithheldFill = bustsAt(FeatureLevel.SEALED_ACCOUNTS).get(0);
+
+        assertThat(ofWithheldFill.forLevel(FeatureLevel.OLDEST_PEER).buyer().heardFill())
+                .isTrue();
+    }
+
     private static List<Bust> bustsAt(int level) {
         var busts = new ArrayList<Bust>();
         var shard = new OfflineShard(level, event -> {

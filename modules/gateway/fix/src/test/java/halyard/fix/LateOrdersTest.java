@@ -51,6 +51,21 @@ class LateOrdersTest {
     }
 
     @Test
+    void aStampThatHappensToBeAWholeSecondEarnsNoMoreTime(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            client.clock = () -> "20270105-07:00:01.500";
+            client.expectNothingMore();
+
+            client.clock = () -> "20270105-07:00:00.000";
+            client.send(order("late", 1, symbol, "buy", "1", "5"));
+
+            client.next().has("35=j|379=late|20020=OVERLOAD");
+        }
+    }
+
+    @Test
     void aReduceKeepsItsDeadlineWhileItsConnectionIsShed(@TempDir Path folder) {
         try (var venue = new TestVenue(folder);
                 var client = venue.trader(NORTH)) {

@@ -4,12 +4,15 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import halyard.orders.ClientId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The parser's latest record. It is read in place, because a string for each field would double the cost of a row. */
 final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
+    private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+
     /** The index of a field that is always empty. */
     static final int ABSENT = -1;
 
@@ -89,6 +92,16 @@ final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
     /** Whether it is like {@code 7.0}, as pandas writes the whole numbers of a column that has gaps. */
     boolean isFloatOfAWhole(int index) {
         return isFloatOfAWhole(start(index), end(index));
+    }
+
+    /** Whether it is like {@code 1.7996E+18}, as pandas and spreadsheets write a long number. */
+    boolean hasExponent(int index) {
+        for (int at = start(index); at < end(index); at++) {
+            if (chars[at] == '+') {
+                return EXPONENT.matcher(exactText(index).strip()).matches();
+            }
+        }
+        return false;
     }
 
     private boolean isFloatOfAWhole(int start, int end) {

@@ -167,6 +167,9 @@ final class RowParser {
     }
 
     private void readId(Column column, ClientId id) throws Malformed {
+        if (record.hasExponent(header.place(column))) {
+            throw mustBe(column, "saved as text, since a number with an exponent has lost digits");
+        }
         hasFloatIds |= column == Column.CLIENT_ID && record.isFloatOfAWhole(header.place(column));
         if (!record.readId(header.place(column), !hasFloatIds, id)) {
             throw mustBe(column, "1 to 36 printable ASCII characters");

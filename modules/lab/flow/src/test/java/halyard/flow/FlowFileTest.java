@@ -182,6 +182,18 @@ class FlowFileTest {
     }
 
     @Test
+    void anIdThatWasSavedWithAnExponentIsABadRow() {
+        String row = "0,,17,I0001,cancel,%s,%s,,,,\n";
+        String sound = row.formatted("1e5", "a+1");
+
+        assertThat(rewrite(HEADER + row.formatted("8", "1.799598251695683e+18") + row.formatted("2E+18", "7") + sound))
+                .isEqualTo(HEADER + sound);
+        assertThat(complaints)
+                .hasSize(2)
+                .allMatch(complaint -> complaint.toString().contains("exponent"));
+    }
+
+    @Test
     void gzipIsReadThroughAllItsPartsAndNeverCutShortSilently() throws IOException {
         var parts =
                 new SequenceInputStream(new ByteArrayInputStream(gzip(CLEAN)), new ByteArrayInputStream(gzip(CANCEL)));

@@ -104,7 +104,9 @@ public final class DeskCommand {
                             busted.isRepeat() ? "was already busted" : "is busted",
                             busted.sequence()));
             out.println("It is reported to %s, and to %s."
-                    .formatted(hearerOf(trade.buyer(), firms), hearerOf(trade.seller(), firms)));
+                    .formatted(
+                            nameOf(trade.buyer().session(), firms),
+                            nameOf(trade.seller().session(), firms)));
             if (trade.replacer() != MarketControl.Bust.NO_REPLACER) {
                 out.println("The trade came of a replace by " + nameOf(trade.replacer(), firms)
                         + ", which hears of it too.");
@@ -125,12 +127,6 @@ public final class DeskCommand {
                 throw new ClusterException("the trade " + id + " is not one of " + instrument.symbol());
             }
             return id;
-        }
-
-        private static String hearerOf(MarketControl.Party party, Directory firms) {
-            return party.heardFill()
-                    ? nameOf(party.session(), firms)
-                    : "no session for account " + party.account() + ", which was withdrawn when it traded";
         }
 
         private static String nameOf(int session, Directory firms) {

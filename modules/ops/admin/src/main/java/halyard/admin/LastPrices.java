@@ -168,6 +168,10 @@ record LastPrices(ShardHistory history) {
             } else if (event.control instanceof Notice.OfficialPrice official
                     && official.instrument() == instrument
                     && event.position != correctedPosition) {
+                if (official.price() == 0) {
+                    keptSince.remove(KeptPrice.officialOf(official.kind())); // A missed close has withdrawn it.
+                    return;
+                }
                 keep(KeptPrice.officialOf(official.kind()), official.price());
                 if (official.volume() != 0) {
                     keep(KeptPrice.STATIC, official.price());

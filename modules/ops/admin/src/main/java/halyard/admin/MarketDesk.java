@@ -4,6 +4,7 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Side;
@@ -51,6 +52,7 @@ public record MarketDesk(VenueOperator operator) {
     public Busted bust(int instrument, long sequence, int index) {
         ShardHistory history = historyOf(instrument);
         MarketControl.Bust trade = history.findTrade(instrument, sequence, index)
+                .map(found -> found.forLevel(FeatureLevel.OLDEST_PEER))
                 .orElseThrow(() -> new ClusterException("there is no such trade; 'halyard journal trades' lists them"));
         Busted busted = history.journalAndRead(trade, event -> outcomeOf(trade, event))
                 .orElseThrow(() -> new ClusterException("the shard declined the bust"));

@@ -30,12 +30,15 @@ public record TradeSummary(
     /** A call's price, and when the call ended. */
     public record Official(long price, long timeMicros) {}
 
-    /** Every trade and bust from one sequence number to another, oldest first, and perhaps the first fills of the next. */
+    /** Every trade and bust from one sequence number to another, oldest first, and perhaps some fills of the numbers just outside. */
     public record Stretch(long firstSequence, long sequence, List<TapeEntry> entries) {
         public Stretch first(int count) {
             return entries.size() <= count
                     ? this
-                    : new Stretch(firstSequence, entries.get(count).sequence - 1, entries.subList(0, count));
+                    : new Stretch(
+                            firstSequence,
+                            Math.max(firstSequence, entries.get(count).sequence) - 1,
+                            entries.subList(0, count));
         }
 
         public Stretch beyond(Stretch first) {
@@ -57,7 +60,7 @@ public record TradeSummary(
         return candles.day() == null || candles.day().isPriced();
     }
 
-    /** What came after a sequence number, as far back as that is still held. Only after 0 can it begin inside one. */
+    /** What came after a sequence number, as far back as that is still held. Only after 0 has it the last fills of a number that it lacks in part. */
     public Stretch after(long sequence) {
         return stretchAfter(
                 sequence,
@@ -79,15 +82,8 @@ public record TradeSummary(
 
     private Stretch stretchAfter(long sequence, List<TapeEntry> held) {
         long first = 1 + (held.isEmpty() ? sequence : Math.max(sequence, held.get(held.size() - 1).olderSequence));
-        if (sequence == 0 && !held.isEmpty()) {
-            return stretchFrom(Math.min(first, held.get(held.size() - 1).sequence), held);
-        }
-        return stretchFrom(first, held);
-    }
-
-    private Stretch stretchFrom(long first, List<TapeEntry> held) {
         var entries = new ArrayList<>(held);
-        entries.removeIf(entry -> entry.sequence < first);
+        entries.removeIf(entry -> sequence > 0 && entry.sequence < first);
         Collections.reverse(entries);
         return new Stretch(first, sequence(), entries);
     }

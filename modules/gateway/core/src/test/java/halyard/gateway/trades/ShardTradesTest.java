@@ -128,12 +128,14 @@ class ShardTradesTest {
     }
 
     @Test
-    void butAFirstOneHasTheLatestHundred() {
+    void butAFirstOneHasTheLatestHundredAndDoesNotClaimTheirNumber() {
         trade(4, 0, true, LongStream.rangeClosed(1, 101).toArray());
         letSecondsPass(3);
 
-        assertThat(summary().after(0).firstSequence()).isEqualTo(4);
+        assertThat(summary().after(0).firstSequence()).isEqualTo(5);
         assertThat(summary().after(0).entries()).hasSize(100);
+        TradeSummary.Stretch opening = summary().opening(4);
+        assertThat(opening.beyond(opening.first(60)).firstSequence()).isEqualTo(5);
     }
 
     @Test

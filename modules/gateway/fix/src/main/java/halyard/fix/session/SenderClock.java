@@ -50,6 +50,7 @@ public final class SenderClock {
     private long textSinceNs;
 
     private long resolutionNs;
+    private boolean hasFractions;
     private boolean ticks;
     private boolean useless;
     // The loop's clock less the client's, with the quickest trip, and when that was last worked out.
@@ -155,8 +156,9 @@ public final class SenderClock {
     private void take(long sinceFirstNs, boolean isWholeSecond) {
         sentNs = sinceFirstNs;
         ticks |= sinceFirstNs != 0;
-        // Some engines fill the fraction with zeros.
-        resolutionNs = isWholeSecond ? TimeUnit.SECONDS.toNanos(1) : 0;
+        // Some engines fill the fraction with zeros, but one that has ever given another means them.
+        hasFractions |= !isWholeSecond;
+        resolutionNs = hasFractions ? 0 : TimeUnit.SECONDS.toNanos(1);
     }
 
     /** How many characters it begins with that the last SendingTime did too. */

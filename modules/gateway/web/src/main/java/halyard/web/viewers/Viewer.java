@@ -35,6 +35,7 @@ public final class Viewer {
     /** How many, from the next on, have yet to take this interval's turn. */
     private int dueViews;
 
+    private boolean isToldStale;
     private boolean isClosed;
 
     Viewer(FeedHub hub, Watch watch, Output output, BooleanSupplier isAllowed, long tick) {
@@ -82,18 +83,23 @@ public final class Viewer {
     }
 
     private int sendDue(long tick, BitSet currentShards) {
-        int sent = sendNews(tick);
+        int sent = sendNews(tick, currentShards);
         if (tick >= heartbeatTick) {
             heartbeatTick = tick + HEARTBEAT_TICKS;
             boolean isCurrent = isCurrent(currentShards);
-            if (sent == 0 || !isCurrent) {
-                output.send(ViewerMessages.heartbeat(isCurrent));
+            if (sent == 0 || !isCurrent || isToldStale) {
+                sendHeartbeat(isCurrent);
             }
         }
         return sent;
     }
 
-    private int sendNews(long tick) {
+    private void sendHeartbeat(boolean isCurrent) {
+        isToldStale = !isCurrent;
+        output.send(ViewerMessages.heartbeat(isCurrent));
+    }
+
+    private int sendNews(long tick, BitSet currentShards) {
         if (tick >= dueTick) {
             dueViews = views.length;
         }
@@ -103,11 +109,11 @@ public final class Viewer {
             nextView = (nextView + 1) % views.length;
             if (dueViews > 0) {
                 dueViews--;
-                sent += send(view, watch.channels());
+                sent += send(view, watch.channels(), currentShards);
             } else if (view.isAmidBurst()) {
-                sent += send(view, ONLY_TRADES);
+                sent += send(view, ONLY_TRADES, currentShards);
             } else if (!view.unopened.isEmpty()) {
-                sent += send(view, List.copyOf(view.unopened));
+                sent += send(view, List.copyOf(view.unopened), currentShards);
             }
         }
         if (sent > 0) {
@@ -116,12 +122,15 @@ public final class Viewer {
         return sent;
     }
 
-    private int send(InstrumentView view, List<Channel> channels) {
+    private int send(InstrumentView view, List<Channel> channels, BitSet currentShards) {
         int sent = 0;
         for (int i = 0; i < channels.size(); i++) {
             byte[] message = view.next(channels.get(i), watch.levels());
             if (message != null) {
-                view.unopened.remove(channels.get(i));
+                // A cut-off node's books may be of any age, which a new viewer can't tell.
+                if (view.unopened.remove(channels.get(i)) && !currentShards.get(view.shard) && !isToldStale) {
+                    sendHeartbeat(false);
+                }
                 output.send(message);
                 sent++;
             }

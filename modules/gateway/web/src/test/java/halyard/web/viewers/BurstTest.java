@@ -178,6 +178,36 @@ class BurstTest implements Viewer.Output {
         }
     }
 
+    @Test
+    void aNewViewerOfACutOffNodeIsWarnedFirstAndToldWhenItIsCurrentAgain() {
+        var reader = new ArrayList<String>();
+        var output = new Viewer.Output() {
+            @Override
+            public void send(byte[] json) {
+                reader.add(new String(json, UTF_8));
+            }
+
+            @Override
+            public int backlog() {
+                return 0;
+            }
+
+            @Override
+            public void close(Closing cause, String reason) {}
+        };
+        trade(1);
+        var viewer =
+                new Viewer(hub, new Watch(List.of(INSTRUMENT), List.of(Channel.TRADES), 1, 1), output, () -> true, 0);
+
+        viewer.serve(0, new BitSet());
+        trade(1);
+        viewer.serve(TICKS_A_SECOND, BitSet.valueOf(new long[] {1}));
+
+        assertThat(reader).hasSize(4);
+        assertThat(reader.get(0)).contains("\"current\":false");
+        assertThat(reader.get(3)).contains("\"current\":true");
+    }
+
     private void watch(List<Channel> channels, int intervalTicks, int ticks, int tradesATick) {
         var viewer = new Viewer(hub, new Watch(List.of(INSTRUMENT), channels, 1, intervalTicks), this, () -> true, 0);
         for (int tick = 0; tick < ticks; tick++) {
