@@ -14,7 +14,7 @@ import sys
 from dataclasses import dataclass
 from decimal import Decimal, InvalidOperation
 
-from halyard import Ack, Client, Fill, HalyardError, Instrument, Rejected, Side, Unanswered, new_id
+from halyard import Ack, Bust, Client, Fill, HalyardError, Instrument, Rejected, Restated, Side, Unanswered, new_id
 
 SIDES: tuple[Side, Side] = ("buy", "sell")
 # The venue pulls the quotes if this program stays away for longer. A failover takes far less.
@@ -49,9 +49,18 @@ class MarketMaker:
         if isinstance(report, Fill):
             self.inventory += report.quantity if report.side == "buy" else -report.quantity
             log.info("%s %s at %s; inventory %s", report.side, report.quantity, report.price, self.inventory)
-        touched = report.client_id if isinstance(report, Fill) else report.ref_id
+        self.on_change(report.client_id if isinstance(report, Fill) else report.ref_id)
+
+    def on_restatement(self, report: Restated | Bust) -> None:
+        """A bust undoes a fill, and anything else has changed what a quote has open."""
+        if isinstance(report, Bust):
+            self.inventory -= report.quantity if report.side == "buy" else -report.quantity
+            log.info("bust of %s %s at %s; inventory %s", report.side, report.quantity, report.price, self.inventory)
+        self.on_change(report.client_id)
+
+    def on_change(self, client_id: str | None) -> None:
         for quote in self.quotes.values():
-            quote.stale = quote.stale or quote.client_id == touched
+            quote.stale = quote.stale or quote.client_id == client_id
         self.changed.set()
 
     async def run(self, client: Client, book: Instrument) -> None:
@@ -125,6 +134,7 @@ async def main(arguments: argparse.Namespace) -> None:
         arguments.session,
         ca_file=arguments.ca_file,
         on_report=maker.on_report,
+        on_restatement=maker.on_restatement,
         cancel_on_disconnect_ms=GRACE_MS,
     ) as client:
         book = await client.instrument(arguments.instrument)

@@ -34,7 +34,7 @@ final class FrameReader {
 
     void read(ByteBuf input) {
         while (input.isReadable() && sink.wantsFrames()) {
-            // Only a handler before us, such as TLS, can pass memory that has no address.
+            // A handler before us, such as TLS, can pass memory that has no address.
             if (partial != null || !input.hasMemoryAddress() || !deliverOne(input)) {
                 gather(input);
             }
@@ -76,7 +76,7 @@ final class FrameReader {
             return false;
         }
         bytes.skipBytes(HEADER_LENGTH + (int) length);
-        view.wrap(bytes.memoryAddress() + start + HEADER_LENGTH, (int) length);
+        PooledMemory.wrap(view, bytes, start + HEADER_LENGTH, (int) length);
         sink.onFrame(view, (int) length);
         return true;
     }

@@ -55,7 +55,7 @@ final class FrameWriter {
             last = Sockets.allocator().directBuffer(capacity, capacity);
             buffers.addLast(last);
         }
-        view.wrap(last.memoryAddress() + last.writerIndex() + FrameReader.HEADER_LENGTH, maxLength);
+        PooledMemory.wrap(view, last, last.writerIndex() + FrameReader.HEADER_LENGTH, maxLength);
         claimedLength = maxLength;
         return view;
     }

@@ -35,7 +35,7 @@ final class NativeTls extends SslHandler {
         this.bio = bio;
     }
 
-    /** Gives Netty's own handler for the JDK's TLS, or for a version of Netty that keeps the BIO elsewhere. */
+    /** Gives Netty's own handler for the JDK's TLS, for buffers without addresses, or for a version of Netty that keeps the BIO elsewhere. */
     static SslHandler around(SSLEngine engine) {
         if (!(engine instanceof ReferenceCountedOpenSslEngine boring)) {
             return new FallbackTls(engine);
@@ -44,7 +44,9 @@ final class NativeTls extends SslHandler {
         SSL.setOptions(boring.sslPointer(), SSL.SSL_OP_NO_TICKET);
         try {
             Field bio = ReferenceCountedOpenSslEngine.class.getDeclaredField("networkBIO");
-            return bio.trySetAccessible() ? new NativeTls(boring, bio.getLong(boring)) : new FallbackTls(engine);
+            return PooledMemory.HAS_ADDRESSES && bio.trySetAccessible()
+                    ? new NativeTls(boring, bio.getLong(boring))
+                    : new FallbackTls(engine);
         } catch (ReflectiveOperationException e) {
             return new FallbackTls(engine);
         }
