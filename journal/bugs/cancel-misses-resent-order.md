@@ -9,6 +9,6 @@ If the replace had been rejected too, the cancel was called ambiguous. With paus
 
 **Fix.** A link stays if its amendment came ahead of its order, and an order with the same ID and terms is [the same order](../chain-roots.md#one-rule-in-060).
 
-**Cost.** A FIX or WebSocket order is noted in a table of hashes until its ack.
+**Cost.** A FIX or WebSocket order is noted in a table of hashes until its ack. A FIX order that is shed unread now has its terms read too. The first fix left that out, and the tester's script still failed.
 
-**Test.** `ChainStoriesTest`, `ChainRootsTest`, and the simulator's `ChainAudit`, which now requires it.
+**Test.** `ChainStoriesTest`, `ChainRootsTest`, FIX's `LateOrdersTest`, and the simulator's `ChainAudit`, which now requires it.

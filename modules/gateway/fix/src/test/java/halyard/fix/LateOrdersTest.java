@@ -89,6 +89,25 @@ class LateOrdersTest {
     }
 
     @Test
+    void aShedOrderThatIsResentIsTheOneThatItsReplaceNamed(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            client.clock = () -> timeAt(Duration.ofHours(5));
+            client.ask(order("resting", 1, symbol, "buy", "1", "5")).has("150=0");
+            String heldUp = client.frame(order("a", 1, symbol, "buy", "1", "5"))
+                    + client.frame(ChainsTest.replace("b", "a", symbol, "6"));
+            RawClient.pause(2500);
+            client.sendBytes(heldUp);
+            client.next().has("35=j|379=a|20020=OVERLOAD");
+            client.next().has("35=j|379=b|20020=OVERLOAD");
+            client.ask(order("a", 1, symbol, "buy", "1", "5") + "|97=Y").has("150=0");
+
+            client.ask(ChainsTest.cancel("c", "b", symbol)).has("150=4|20010=a");
+        }
+    }
+
+    @Test
     void aShedReplaceGivesItsIdUpToAShedOrder(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var client = venue.trader(NORTH)) {

@@ -151,10 +151,6 @@ public final class ChainRoots {
         unacked = new UnackedOrders(seed, budget, SessionKey.firm(session));
     }
 
-    public boolean isEmpty() {
-        return links.isEmpty();
-    }
-
     /**
      * Call it for each order and amendment as it is read, whatever becomes of it. One that has no attempt tag gets the
      * connection's count.

@@ -40,12 +40,15 @@ final class Namings {
     @Nullable
     Action noteUnread(Message message, long number) {
         char type = MsgType.of(message);
-        if (!Echo.amends(type) && (type != MsgType.NEW_ORDER || chains.isEmpty())) {
+        if (!Echo.amends(type) && type != MsgType.NEW_ORDER) {
             return null;
         }
         var action = new Action();
         action.kind = Echo.amends(type) ? ActionKind.CANCEL : ActionKind.NEW;
         reader.readNames(message, action);
+        if (type == MsgType.NEW_ORDER && action.instrument > ChainRoots.ANY_SCOPE) {
+            reader.readTermsIfSound(message, action);
+        }
         note(action, number, type);
         return action;
     }

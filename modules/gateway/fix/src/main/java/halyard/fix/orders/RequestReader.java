@@ -56,7 +56,7 @@ final class RequestReader {
         }
         Action action = request.action;
         if (!amends || Fields.has(message, Tag.SIDE)) {
-            action.side = Fields.oneOf(message, Tag.SIDE, "12") == '1' ? Side.BUY : Side.SELL;
+            action.side = readSide(message);
         }
         request.resubmission = isResubmission(message);
         action.account = readAccount(message);
@@ -76,11 +76,7 @@ final class RequestReader {
                 readAmendment(message, request, instrument);
             } else {
                 readClOrdId(message, action.clientId);
-                OrderFields.readOrder(
-                        message,
-                        action,
-                        instrument,
-                        context.core().shardOf(instrument.id()).marketMicros());
+                readTerms(message, action, instrument);
             }
         } catch (Invalid e) {
             request.flaw = new Request.Flaw(e, Echo.of(message));
@@ -102,6 +98,28 @@ final class RequestReader {
             action.instrument = ChainRoots.ANY_SCOPE;
             readUnheardScope(message, action);
         }
+    }
+
+    /** For a new order that is shed, so that its resend can be told from another order. */
+    void readTermsIfSound(Message message, Action order) {
+        try {
+            order.side = readSide(message);
+            readTerms(message, order, readInstrument(message));
+        } catch (Invalid | Malformed e) {
+            order.quantity = 0; // No sound order is its resend.
+        }
+    }
+
+    private static Side readSide(Message message) {
+        return Fields.oneOf(message, Tag.SIDE, "12") == '1' ? Side.BUY : Side.SELL;
+    }
+
+    private void readTerms(Message message, Action order, Instrument instrument) {
+        OrderFields.readOrder(
+                message,
+                order,
+                instrument,
+                context.core().shardOf(instrument.id()).marketMicros());
     }
 
     /** The account or the symbol may be right, and news to this gateway. */
