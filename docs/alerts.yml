@@ -11,6 +11,14 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has no primary, and rejects every new order."
 
+      # It won't go on by itself, and the note says what ends that.
+      - alert: HalyardShardHasHalted
+        expr: halyard_replica_note{note=~"halted:.*"} == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has {{ $labels.note }}"
+
       - alert: HalyardShardHasNoCopyToSpare
         expr: sum by (shard) (halyard_replica_phase{phase=~"primary|backup"}) < 3
         for: 30s

@@ -1,4 +1,4 @@
-# Open: a late link from an earlier life voids a good witness
+# A late link from an earlier life voided a good witness
 
 ## Found by
 
@@ -20,24 +20,35 @@ This is none of the documented halts, so the simulator is right to expect acks. 
 
 ## Cause
 
-`Life.onStatus` notes the life in any status that doesn't merely claim it. Lives are random numbers with no order, and nothing shows that a link's first status is recent.
+`Life.onStatus` noted the life in any status that didn't merely claim it. Lives are random numbers with no order, and nothing shows that a link's first status is recent.
 A live replica puts that right with its next status. So the halt needs a link that is held from before a new life until that life's process is down, and the third site away at the next start.
 
 In the seed, the late bytes come from a machine that has since lost power, which a real kernel wouldn't resend. But a life also begins with no reboot, as on an emptied disk or after a failed write. The test shows it that way. Real processes were not tried.
 
 The peer would also confirm life A, if the replica went back to a machine that still had that witness. By our reading `Runs` refuses that folder first, since run numbers only rise. No test plays that with a late link.
 
-## Options
+## Fix
 
-| option | verdict |
+A life is noted only from a status that echoes this process's nonce. A peer has one link at a time, so such a status can't be older than a later life's.
+
+A peer now notes a new life half a round trip later, and confirms the old one until then. So no new life may count in that gap.
+
+| a life counts by | why its peers have noted it |
 | --- | --- |
-| Note a life only from a status that echoes this process's nonce, as a pledge's offer must. | The likely fix, of one line. Tried: the test below passes, as do 66 of the other 67 in `WitnessTest`, `PledgeTest` and `PledgeSafetyTest`. `anOfferOnALinkThatItsSenderGaveUpIsNotTaken` waits in vain for the late status to be noted, and would need another sign of its arrival. |
-| Ignore the life in a status whose run number is below the highest that is known. | Not built. A start on an old or empty disk would wait for a sync before its life is echoed. |
-| Keep a claim that one peer refutes. | No. That refusal is what exposes a machine which the replica had left. |
+| a recovery, or a pledge | `Recovery` waits for them to echo the life. |
+| winning an election by all three | It waits until both have stored its run number. That word now counts only from a status that echoes the life. |
+| a vote | The vote answers the candidate's status, so it has the echo. |
+| an override | The former folder is of an earlier incarnation, and no status of its is read. |
 
-The first is not in, because it makes a peer note a new life later, and so confirm the old one for longer. `Recovery` waits for the echo of the life, but `Campaign` and `Ballot` don't ask for it.
-It must first be shown that no new life counts in that gap, in an election by all three or an override. Neither the models nor the seeds have been run with it.
+| other ways | why not |
+| --- | --- |
+| Ignore the life in a status whose run number is below the highest that is known. | A start on an old or empty disk would wait for a sync before its life is echoed. |
+| Keep a claim that one peer refutes. | That refusal is what exposes a machine which the replica had left. |
+
+## Cost
+
+A recovery with both peers may take half a round trip longer.
 
 ## Test
 
-`WitnessTest.aLateLinkFromAnEarlierLifeDoesNotVoidIt` is expected to fail. Without the held link, the same story passes.
+`WitnessTest.norDoesOneThatIsSureToComeWhileItsReplicaIsDown`. `aLateLinkFromAnEarlierLifeDoesNotVoidIt` tells the story with a real held link, but whether that arrives late enough depends on the draws.

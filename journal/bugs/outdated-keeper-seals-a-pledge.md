@@ -15,21 +15,19 @@ We had thought that R must reboot before step 2. It need not: a new tenant let g
 
 ## The fix
 
-Step 2 now waits for a *recall*, in which every gateway of R's site forgets the shard's pledges (`replication/Recall`). All are asked, since a later life doesn't know which one K was. A replica that is sound and unbound has no pledge out, and asks nobody.
+Step 2 now waits for a *recall*, in which the keeper ends its term (`replication/Recall`). R's folder names the keeper, and [neither a namesake nor a change to the venue file](two-keepers-lose-acks.md) stands in for it. An override also asks every other gateway of R's site, in case the folder has forgotten. A replica that is sound and unbound has no pledge out, and asks nobody.
 
-| R | while a gateway is out of reach |
+| R | while the keeper is out of reach |
 | --- | --- |
 | It is given an override. | It refuses, and names the gateway, unless the operator has named that with `--stopped`. `recover` vouches for the lost sites' gateways by itself. |
-| It is bound to a former tenant, or is recovering and meets what may be a new one. | It reads no status from that peer, and its note names the gateway. It can still heal, or be freed by its keeper. Dropping the gateway from the venue file or a `resume` ends the wait. |
+| It meets another folder in the holder's seat. | It reads no status from that peer, and its note names the gateway. Only the keeper or a `resume` ends the wait. |
 
 The replica enforces this, and not the commands. `site replace` only writes a file, and a pledge can be given, or R can reboot, between that and the new tenant's start.
 `RecallTest` has the stories, and the seeds cut gateways off from the engines.
 
-It costs a halt in one case that had none. R reboots while a peer whose seat has ever been replaced starts on an empty disk, and one of R's gateways is down. R can't tell that peer from a new tenant.
-
 ## What no design can end
 
-The run is still possible if the operator has put K out too, by `--stopped` or by dropping or replacing it in the venue file, and both Z and K run on all the same.
+The run is still possible if the operator has left Z out and named K with `--stopped`, and both run on all the same. `NamesakeTest.aKeeperThatIsWronglyCalledStoppedUndoesNoAck` shows it, and is expected to fail.
 
 Compare it with the run in which step 2 never happens: R is only down for a while, and comes back on an old disk. Z, K and R start from the same state and hear the same in both, so without a clock they do the same in both. To heal in the second is what pledges are for. So step 2 must not happen until Z or K has heard of it, or has stopped.
 Nobody can tell a stopped process from one that is cut off. So either a dead Z and a dead K halt the shard for ever, or someone's word is taken that one of them is dead. The operator now gives that word for both, and it must be wrong twice.
@@ -38,7 +36,7 @@ Nobody can tell a stopped process from one that is cut off. So either a dead Z a
 | --- | --- |
 | No pledges. | Every reboot beside a lost site halts the shard. |
 | Pledges expire, and an override waits that long. | Safety then rests on clocks, and a long repair no longer heals. |
-| The keeper heeds the eras and tenancies that its gateway hears from other sites. | It leaves the keeper that is cut off from all three, and the recall covers the rest. |
+| The keeper heeds the eras and tenancies that its gateway hears from other sites. | We built that in the model, as `heeds=1`. It loses the ack by the same trace, with a keeper that is cut off from all three. |
 | The keeper is told of the new era, in place of forgetting. | After an override that lapsed, it would refuse rightful healings for good. |
 
 ## If that word is wrong
@@ -47,6 +45,6 @@ A model tester had lost acks in three nearby ways, on real processes. Their fixe
 
 | way | fix |
 | --- | --- |
-| K was paused through a `resume`. | A keeper that has stood still forgets its pledges. |
+| K was paused through a `resume`. | A keeper that has stood still [for 5 s](gateway-stall-voids-pledge.md) seals none of its pledges. |
 | The same, and K then relayed acks of the new era. | The same. |
 | R started with the file of a replacement that had been called off, and K compared only the sum of the tenancies. | K compares each seat's. |

@@ -55,6 +55,11 @@ tests:
         exp_samples:
           - {labels: '{alertname="HalyardShardHasNoPrimary",shard="1"}', value: 1}
     alert_rule_test:
+      - eval_time: 15s
+        alertname: HalyardShardHasHalted
+        exp_alerts:
+          - exp_labels: {severity: page, shard: "1", site: west, note: "halted: a replica restarted"}
+            exp_annotations: {summary: "Shard 1 has halted: a replica restarted"}
       - eval_time: 3m
         alertname: HalyardReplicaNeedsAttention
         exp_alerts:

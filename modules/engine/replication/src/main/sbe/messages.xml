@@ -110,6 +110,7 @@
     <field name="tenancies" id="141" type="BySite" description="The highest that it knows each seat to have had."/>
     <field name="isHeartbeat" id="150" type="Bool" description="It is steady, and has nothing to say that can't wait for the receiver's next decision."/>
     <field name="warming" id="160" type="Bool" description="Its process is still warming up, so no shard comes home to it."/>
+    <field name="diskStuck" id="180" type="Bool" sinceVersion="9" description="Its disk has finished no sync for seconds, so it counts as a lost site."/>
   </sbe:message>
   <sbe:message name="Advance" id="5" description="The last Status on this link still holds, but for these of its fields.">
     <field name="journalEnd" id="1" type="int64"/>

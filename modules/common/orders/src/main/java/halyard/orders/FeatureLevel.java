@@ -88,6 +88,9 @@ public final class FeatureLevel {
     /** A folder says which tenancy each site's seat has reached. */
     public static final int TENANCIES = 8;
 
+    /** A folder names the keeper of the pledge that its replica has out. */
+    public static final int STORED_PLEDGES = 9;
+
     /** Every epoch begins at this level or above, and a node that doesn't know it is refused. */
     public static final int OLDEST_PEER = 8;
 

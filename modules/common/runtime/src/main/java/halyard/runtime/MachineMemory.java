@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * The real {@link Disk#machineMemory}: for each folder, a mapped file on a tmpfs. The file is named after the folder's
- * device and inode, so a copy has none, and it ends with the folder's path and the boot's ID.
+ * device and inode, so a copy has none, and it ends with the folder's path and the boot's ID. A node without a folder
+ * can {@link #take} memory by its name.
  */
 public final class MachineMemory {
     public static final MachineMemory OF_THIS_MACHINE = new MachineMemory(Path.of("/dev/shm"));
@@ -43,18 +44,28 @@ public final class MachineMemory {
     public void forget(Path folder) {
         try {
             Path real = Files.exists(folder) ? folder.toRealPath() : folder.toAbsolutePath();
-            deleteIf(ownFolder(), (file, owner) -> owner.startsWith(real));
+            deleteIf(ownFolder(), Disk.MACHINE_MEMORY_SIZE, (file, owner) -> owner.startsWith(real));
+            deleteIf(nodesFolder(), NodeMemory.SIZE, (file, owner) -> owner.startsWith(real));
         } catch (IOException e) {
             // No process can have been given memory in a place that can't be used.
         }
+    }
+
+    /**
+     * Throws if a running process has it.
+     *
+     * @param owner the path by which {@link #forget} finds it, which need not exist
+     */
+    public NodeMemory take(String name, Path owner) throws IOException {
+        return NodeMemory.open(nodesFolder().resolve(name), labelFor(owner.toAbsolutePath()));
     }
 
     /** It leaves all other files alone: a folder that seems gone may be in use in another container. */
     ByteBuffer map(Path folder) throws IOException {
         Path home = ownFolder();
         Path file = home.resolve(nameOf(folder));
-        byte[] label = (BootId.read() + "\n" + folder.toRealPath()).getBytes(StandardCharsets.UTF_8);
-        if (!Files.exists(file) || !Arrays.equals(labelOf(file), label)) {
+        byte[] label = labelFor(folder.toRealPath());
+        if (!Files.exists(file) || !Arrays.equals(labelOf(file, Disk.MACHINE_MEMORY_SIZE), label)) {
             // Written in full, or on a full tmpfs the first store would kill the process.
             byte[] blank = new byte[Disk.MACHINE_MEMORY_SIZE + label.length];
             System.arraycopy(label, 0, blank, Disk.MACHINE_MEMORY_SIZE, label.length);
@@ -69,16 +80,25 @@ public final class MachineMemory {
         Path own = ownFolder().resolve(nameOf(folder));
         deleteIf(
                 ownFolder(),
+                Disk.MACHINE_MEMORY_SIZE,
                 (file, owner) -> !file.equals(own) && isUnwanted.test(ByteBuffer.wrap(Files.readAllBytes(file))));
     }
 
-    /** Anyone may create names in the tmpfs, so this one is used only if nobody else can have put a file in it. */
     Path ownFolder() throws IOException {
+        return privateFolder("");
+    }
+
+    private Path nodesFolder() throws IOException {
+        return privateFolder("-nodes");
+    }
+
+    /** Anyone may create names in the tmpfs, so this one is used only if nobody else can have put a file in it. */
+    private Path privateFolder(String suffix) throws IOException {
         if (!Files.getFileStore(tmpfs).type().equals("tmpfs")) {
             throw new IOException(tmpfs + " is not a tmpfs");
         }
         Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
-        Path home = tmpfs.resolve("halyard-" + user);
+        Path home = tmpfs.resolve("halyard-" + user + suffix);
         try {
             Files.createDirectory(home, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
         } catch (FileAlreadyExistsException e) {
@@ -92,14 +112,14 @@ public final class MachineMemory {
         return home;
     }
 
-    private static void deleteIf(Path home, Choice isUnwanted) throws IOException {
+    private static void deleteIf(Path home, int labelAt, Choice isUnwanted) throws IOException {
         List<Path> files;
         try (Stream<Path> listed = Files.list(home)) {
             files = listed.toList();
         }
         for (Path file : files) {
             try {
-                String[] label = new String(labelOf(file), StandardCharsets.UTF_8).split("\n", 2);
+                String[] label = new String(labelOf(file, labelAt), StandardCharsets.UTF_8).split("\n", 2);
                 // One without a label is being written by another process.
                 if (label.length == 2 && isUnwanted.test(file, Path.of(label[1]))) {
                     Files.delete(file);
@@ -110,9 +130,13 @@ public final class MachineMemory {
         }
     }
 
-    private static byte[] labelOf(Path file) throws IOException {
+    private static byte[] labelFor(Path owner) throws IOException {
+        return (BootId.read() + "\n" + owner).getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static byte[] labelOf(Path file, int labelAt) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        return Arrays.copyOfRange(bytes, Math.min(Disk.MACHINE_MEMORY_SIZE, bytes.length), bytes.length);
+        return Arrays.copyOfRange(bytes, Math.min(labelAt, bytes.length), bytes.length);
     }
 
     private static String nameOf(Path folder) throws IOException {

@@ -70,6 +70,32 @@ final class MachineMemoryTest {
     }
 
     @Test
+    void aNodeFindsWhatItsLastProcessLeftUntilThePowerIsCut() throws IOException {
+        try (NodeMemory first = memory.take("gateway", data.resolve("gateway"))) {
+            first.bytes().putLong(8, 7);
+        }
+        try (NodeMemory next = memory.take("gateway", data.resolve("gateway"))) {
+            assertThat(next.bytes().getLong(8)).isEqualTo(7);
+        }
+
+        memory.forget(data);
+
+        try (NodeMemory later = memory.take("gateway", data.resolve("gateway"))) {
+            assertThat(later.bytes().getLong(8)).isZero();
+        }
+    }
+
+    @Test
+    void aNodeGetsNoMemoryThatIsInUse() throws IOException {
+        try (NodeMemory first = memory.take("gateway", data)) {
+            first.bytes().putLong(0, 7);
+
+            assertThatThrownBy(() -> memory.take("gateway", data)).hasMessageContaining("another process of its name");
+            assertThat(first.bytes().getLong(0)).isEqualTo(7);
+        }
+    }
+
+    @Test
     void forgettingTakesOnlyWhatIsBelowThePath() throws IOException {
         Path neighbour = Files.createDirectory(data.resolve("node-2"));
         memory.map(neighbour).putLong(0, 7);

@@ -19,6 +19,11 @@ public record GatewayNode(String name, Site site, Address address, Map<Service, 
                 .toList();
     }
 
+    /** In a list of names, it stands for every gateway that the site has or has had. No name has its characters. */
+    public static String anyIn(Site site) {
+        return site + "/*";
+    }
+
     /** Reads a list that was joined by spaces, which no name has. */
     public static List<String> splitNames(String joined) {
         return joined.isEmpty() ? List.of() : List.of(joined.split(" ", -1));

@@ -32,6 +32,10 @@ public final class StateFile {
     private static final int TENANCIES_AT = 128;
 
     private static final int SECOND_CHECKSUM_AT = 140;
+    /** All zeros, with its checksum, unless there is one. */
+    private static final int PLEDGE_AT = 144;
+
+    private static final int THIRD_CHECKSUM_AT = PLEDGE_AT + GivenPledge.LENGTH;
 
     private static final int SITES = 3;
     /** The three sites' run numbers share 8 bytes. */
@@ -67,6 +71,7 @@ public final class StateFile {
     private FileIdentity stamp = FileIdentity.UNKNOWN;
     private long disputedPosition;
     private long runs;
+    private GivenPledge pledge = GivenPledge.NONE;
     private boolean awaitsRecovery;
     private boolean dirty = true;
     private boolean writing;
@@ -241,6 +246,22 @@ public final class StateFile {
         return (long) storedTenancies[0] + storedTenancies[1] + storedTenancies[2];
     }
 
+    /** Whether its format has a place for {@link #pledge}. */
+    public boolean storesPledges() {
+        return format >= FeatureLevel.STORED_PLEDGES;
+    }
+
+    public GivenPledge pledge() {
+        return pledge;
+    }
+
+    public void setPledge(GivenPledge given) {
+        if (storesPledges() && !given.equals(pledge)) {
+            pledge = given;
+            dirty = true;
+        }
+    }
+
     /** See {@link Stamp}. */
     FileIdentity stamp() {
         return stamp;
@@ -277,6 +298,7 @@ public final class StateFile {
     /** Blocks. Makes it another site's, in both slots. */
     void giveTo(int site) {
         identity = new ReplicaIdentity(identity.venueId(), identity.shardCount(), identity.shard(), site);
+        pledge = GivenPledge.NONE;
         for (int slots = 0; slots < 2; slots++) {
             touch();
             writeNow();
@@ -388,6 +410,8 @@ public final class StateFile {
             slot.putInt(tenancy);
         }
         slot.putInt(checksum(slot, SECOND_CHECKSUM_AT));
+        pledge.write(slot);
+        slot.putInt(thirdChecksum(slot));
         writingOnlyNote = !dirty;
         dirty = false;
         hasNote = false;
@@ -439,6 +463,8 @@ public final class StateFile {
                 }
                 boolean isIntact = read.getInt(VERSION_AT) < FeatureLevel.TENANCIES
                         || read.getInt(SECOND_CHECKSUM_AT) == checksum(read, SECOND_CHECKSUM_AT);
+                isIntact &= read.getInt(VERSION_AT) < FeatureLevel.STORED_PLEDGES
+                        || read.getInt(THIRD_CHECKSUM_AT) == thirdChecksum(read);
                 if (isIntact && read.getLong(WRITES_AT) > newest) {
                     newest = read.getLong(WRITES_AT);
                     slot.clear().put(read.clear());
@@ -484,6 +510,9 @@ public final class StateFile {
             readTenancies(tenancies);
             readTenancies(storedTenancies);
         }
+        if (storesPledges()) {
+            pledge = GivenPledge.read(slot.position(PLEDGE_AT));
+        }
         dirty = false;
     }
 
@@ -491,6 +520,10 @@ public final class StateFile {
         for (int site = 0; site < SITES; site++) {
             into[site] = slot.getInt(TENANCIES_AT + site * Integer.BYTES);
         }
+    }
+
+    private static int thirdChecksum(ByteBuffer slot) {
+        return slot.getLong(PLEDGE_AT) == 0 ? 0 : checksum(slot, THIRD_CHECKSUM_AT);
     }
 
     private static int checksum(ByteBuffer slot, int length) {

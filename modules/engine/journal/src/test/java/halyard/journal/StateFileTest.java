@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
+import halyard.orders.FeatureLevel;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
@@ -85,6 +86,22 @@ class StateFileTest {
         disk.flipBit("state", Disk.BLOCK_SIZE + 128, 0);
 
         assertThat(open().promised()).isZero();
+    }
+
+    @Test
+    void aPledgeIsStoredOnlyFromItsLevelOnAndIsChecksummed() {
+        var pledge = new GivenPledge(5, 7, "g".repeat(64));
+        state.setPledge(pledge);
+        promise(1);
+        assertThat(open().pledge().isNone()).isTrue();
+
+        state.raiseFormat(FeatureLevel.STORED_PLEDGES);
+        state.setPledge(pledge);
+        promise(2);
+        assertThat(open().pledge()).isEqualTo(pledge);
+
+        disk.flipBit("state", 160, 0);
+        assertThat(open().promised()).isOne();
     }
 
     @Test

@@ -9,6 +9,7 @@ final class DiskPace {
     private final Journal journal;
     private final Timeouts timeouts;
     private long waitingSinceNs = IDLE;
+    private long stuckSinceNs = IDLE;
     private long lastSynced;
     private long lastWaitNs;
     private long peakWaitNs;
@@ -43,6 +44,15 @@ final class DiskPace {
             waitingSinceNs = Math.min(waitingSinceNs, nowNs);
             waitNs = Math.max(waitNs, nowNs - waitingSinceNs);
         }
+    }
+
+    /** Whether a disk has been stuck for as long as a lost site is silent, and is not merely as slow as the peers' are. */
+    boolean isLost(boolean isStuck, Peer[] peers, long nowNs) {
+        stuckSinceNs = isStuck ? Math.min(stuckSinceNs, nowNs) : IDLE;
+        long stuckNs = isStuck ? nowNs - stuckSinceNs : 0;
+        return stuckNs >= timeouts.deadLinkNs()
+                && timeouts.holdsBack(
+                        Journal.HUNG_AFTER_NS + stuckNs, peers[0].said.diskWaitNs(), peers[1].said.diskWaitNs());
     }
 
     /** A candidate with a slow disk is outbid only by faster ones, and an idle disk's last wait may be long out of date. */

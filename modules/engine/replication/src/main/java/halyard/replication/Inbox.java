@@ -80,9 +80,9 @@ final class Inbox implements PeerLinks.Listener {
                     && readers.pledges.admitsStatus(peer, incomingStatus, nowNs)
                     && isOfThisIncarnation(incomingStatus)) {
                 peer.remember(frame, header, nowNs);
-                if (self.runs.isExposedBy(peer)) {
+                if (self.isSound() && self.runs.isOutrunAt(peer)) {
                     readers.stop.accept("it went on from a folder that it had left, as " + peer.site
-                            + " knows; keep this one, and start it on the one that it last ran on");
+                            + " knows; keep this one, and run the engine only on the one that it last started on");
                     return;
                 }
                 onStatus(peer, nowNs);
@@ -158,7 +158,7 @@ final class Inbox implements PeerLinks.Listener {
     private void onStatus(Peer peer, long nowNs) {
         Peer other = otherThan(peer);
         boolean wasIncomplete = journal.state().isIncomplete();
-        if (self.runs.onStatus(peer, other, self.recovering) && !wasIncomplete) {
+        if (self.runs.onStatus(peer, other, self.life.isKnownTo(peer)) && !wasIncomplete) {
             loop.log("its folder is old, since " + peer.site + " knows that it has run on a later one");
             self.life.giveUpClaim();
         }

@@ -4,6 +4,7 @@ import halyard.orders.MalformedDataException;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.KeeperNonce;
 import halyard.shardprotocol.sbe.AskKeeperEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.KeeperHelloDecoder;
@@ -17,33 +18,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The links from the keepers in this replica's site. A <i>keeper</i> is a gateway's process that rules once on each
- * pledge, for whoever asks first: broken, which frees the giver, or sealed, which lets a later life recover by it.
- * A replica that can't tell which pledges it has left behind <i>recalls</i> them: every keeper forgets all that it had.
+ * The links from the keepers in this replica's site. A <i>keeper</i> is a gateway that rules on each pledge for whoever asks
+ * first: broken, which frees the giver, or sealed, which lets a later life recover by it. It is known by its {@link
+ * KeeperNonce}, and never by its name, which a process on another machine may have too.
  */
 final class KeeperLinks {
     private static final int MAX_KEEPERS = 256;
     private static final int QUESTION_LENGTH = MessageHeaderEncoder.ENCODED_LENGTH + AskKeeperEncoder.BLOCK_LENGTH;
     private static final int RULING_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH + KeeperRulingDecoder.BLOCK_LENGTH;
 
-    /**
-     * One process.
-     *
-     * @param post its node's name and address, which one process has at a time. Only the process that chose it knows that.
-     */
-    record Keeper(long nonce, String post) {
-        static final Keeper NONE = knownBy(0);
-
-        static Keeper knownBy(long nonce) {
-            return new Keeper(nonce, "");
-        }
-
-        boolean isNone() {
-            return nonce == 0;
-        }
-    }
+    static final long NONE = 0;
 
     private final long venueId;
     private final int shard;
@@ -61,8 +48,9 @@ final class KeeperLinks {
     private int incarnation;
     private List<Integer> tenancies = List.of(0, 0, 0);
 
-    private Keeper asked = Keeper.NONE;
+    private long asked = NONE;
     private long pledge;
+    private long life;
     private Ruling wanted = Ruling.NONE;
     private Ruling ruling = Ruling.NONE;
 
@@ -80,30 +68,46 @@ final class KeeperLinks {
         if (lines.size() == MAX_KEEPERS) {
             throw new MalformedDataException("it has links from " + MAX_KEEPERS + " keepers");
         }
-        var line = new Line(link, hello.sharesMachine() == Bool.YES, hello.name(), hello.address());
+        var line = new Line(link, hello.sharesMachine() == Bool.YES, hello.name());
         lines.add(line);
         line.ask();
         return line;
     }
 
-    /** A live keeper, or {@link Keeper#NONE}. One on this replica's own machine would not outlast a reboot, so it comes last. */
-    Keeper choose(long nowNs) {
-        Keeper chosen = Keeper.NONE;
+    /** A live keeper, or {@link #NONE}. One on this replica's own machine would not outlast a reboot, so it comes last. */
+    long choose(long nowNs) {
+        long chosen = NONE;
         for (Line line : lines) {
-            if (line.isAlive(nowNs) && (chosen.isNone() || !line.sharesMachine)) {
-                chosen = new Keeper(line.nonce, line.post);
+            if (line.isAlive(nowNs) && (chosen == NONE || !line.sharesMachine)) {
+                chosen = line.nonce;
             }
         }
         return chosen;
     }
 
-    /** With its post, if it has a link. */
-    Keeper find(long nonce) {
-        return lines.stream()
-                .filter(line -> line.nonce == nonce)
-                .map(line -> new Keeper(nonce, line.post))
-                .findAny()
-                .orElse(Keeper.knownBy(nonce));
+    /** Its gateway's, or null unless it is in reach, in that term or a later one. */
+    @Nullable
+    String nameOf(long keeper, long nowNs) {
+        Line line = lineOf(keeper, nowNs);
+        return line == null ? null : line.name;
+    }
+
+    /** Returns true once this very keeper has ended that term. */
+    boolean recall(long keeper, long nowNs) {
+        Line line = lineOf(keeper, nowNs);
+        if (line != null && line.nonce == keeper) {
+            line.askToForget();
+        }
+        return line != null && KeeperNonce.isLater(line.nonce, keeper);
+    }
+
+    private @Nullable Line lineOf(long keeper, long nowNs) {
+        for (Line line : lines) {
+            if (KeeperNonce.isSameKeeper(line.nonce, keeper) && line.isAlive(nowNs)) {
+                return line;
+            }
+        }
+        return null;
     }
 
     /** Those of the gateways that have not answered a recall, and have no live link to be asked on. */
@@ -116,18 +120,17 @@ final class KeeperLinks {
     }
 
     /**
-     * Returns true once these gateways, and any other in reach, have forgotten every pledge. It asks none unless it can ask
-     * all, since a pledge that they keep may yet heal this replica.
+     * Returns true once these gateways, and any other in reach, have ended their terms. It asks none unless it can ask all,
+     * since a pledge that they keep may yet heal this replica. It goes by names, for a pledge whose keeper is not known.
      */
-    boolean recall(Collection<String> gateways, long nowNs) {
+    boolean recallAll(Collection<String> gateways, long nowNs) {
         if (!unreachedAmong(gateways, nowNs).isEmpty()) {
             return false;
         }
         boolean isDone = true;
         for (Line line : lines) {
-            if (line.isAlive(nowNs) && line.nonceToForget == 0 && !recalled.contains(line.name)) {
-                line.nonceToForget = line.nonce;
-                nextQuestionNs = 0;
+            if (line.isAlive(nowNs) && !recalled.contains(line.name)) {
+                line.askToForget();
             }
             isDone &= line.nonceToForget == 0 || !line.isAlive(nowNs);
         }
@@ -140,9 +143,10 @@ final class KeeperLinks {
         lines.forEach(line -> line.nonceToForget = 0);
     }
 
-    boolean isAlive(Keeper keeper, long nowNs) {
+    /** Whether it is in reach, and in that term. */
+    boolean isAlive(long keeper, long nowNs) {
         for (int i = 0; i < lines.size(); i++) {
-            if (lines.get(i).nonce == keeper.nonce && lines.get(i).isAlive(nowNs)) {
+            if (lines.get(i).nonce == keeper && lines.get(i).isAlive(nowNs)) {
                 return true;
             }
         }
@@ -150,8 +154,9 @@ final class KeeperLinks {
     }
 
     /** Asks from now on about this pledge, in place of any other. */
-    void ask(Keeper keeper, long aboutPledge, Ruling wish) {
-        if (aboutPledge != pledge || wish != wanted) {
+    void ask(long keeper, long aboutPledge, Ruling wish, long asLife) {
+        if (aboutPledge != pledge || wish != wanted || asLife != life) {
+            life = asLife;
             asked = keeper;
             pledge = aboutPledge;
             wanted = wish;
@@ -194,7 +199,6 @@ final class KeeperLinks {
         final Link link;
         final boolean sharesMachine;
         final String name;
-        final String post;
         /** 0 until it has answered. */
         long nonce;
         /** 0 unless it owes an answer to a recall. */
@@ -202,23 +206,30 @@ final class KeeperLinks {
 
         long heardNs = loop.nanoTime();
 
-        Line(Link link, boolean sharesMachine, String name, String address) {
+        Line(Link link, boolean sharesMachine, String name) {
             this.link = link;
             this.sharesMachine = sharesMachine;
             this.name = name;
-            post = name + " " + address;
         }
 
         boolean isAlive(long nowNs) {
             return nonce != 0 && link.isOpen() && nowNs - heardNs < timeouts.deadLinkNs();
         }
 
+        void askToForget() {
+            if (nonceToForget == 0) {
+                nonceToForget = nonce;
+                nextQuestionNs = 0;
+            }
+        }
+
         void ask() {
             question.wrapAndApplyHeader(link.claim(QUESTION_LENGTH), 0, header)
-                    .keeper(nonceToForget == 0 ? asked.nonce : nonceToForget)
+                    .keeper(nonceToForget == 0 ? asked : nonceToForget)
                     .pledge(pledge)
                     .wanted(nonceToForget == 0 ? wanted : Ruling.FORGOTTEN)
                     .incarnation(incarnation)
+                    .life(life)
                     .putTenancies(tenancies.get(0), tenancies.get(1), tenancies.get(2));
             link.commit(QUESTION_LENGTH);
         }
@@ -239,15 +250,9 @@ final class KeeperLinks {
                 nonceToForget = 0;
                 recalled.add(name);
             }
-            if (answer.pledge() != pledge || ruling != Ruling.NONE) {
-                return;
-            }
-            if (nonce == asked.nonce) {
+            // An answer to what it wished before may still come, so only the one that it wants now is the last.
+            if (answer.pledge() == pledge && ruling != wanted && KeeperNonce.isSameKeeper(nonce, asked)) {
                 ruling = answer.ruling() == Ruling.FORGOTTEN ? Ruling.NONE : answer.ruling();
-            } else if (!post.isEmpty() && post.equals(asked.post) && !KeeperLinks.this.isAlive(asked, heardNs)) {
-                // The keeper has ended or forgotten, so it will seal nothing. Nor has it for a later life, since this
-                // one runs.
-                ruling = Ruling.BROKEN;
             }
         }
 

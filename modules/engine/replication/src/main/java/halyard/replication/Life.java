@@ -24,6 +24,10 @@ final class Life {
         id = claimed ? witness.life() : nonce;
     }
 
+    long id() {
+        return id;
+    }
+
     /** Until a peer has answered the claim, the replica neither votes nor asks for votes. */
     boolean isClaimed() {
         return claimed;
@@ -50,7 +54,9 @@ final class Life {
         if (!confirmed && hasAnswered(peer) && (!isForgottenBy(peer) || isForgottenBy(other))) {
             giveUpClaim();
         }
-        if (peer.said.lifeClaimedRaw() == 0) {
+        // A link's first status may have been held up since an earlier life. One that echoes this process came behind
+        // it.
+        if (peer.said.lifeClaimedRaw() == 0 && hasAnswered(peer)) {
             witness.setPeerLife(peer.site.ordinal(), peer.said.life());
         }
         return upheld;

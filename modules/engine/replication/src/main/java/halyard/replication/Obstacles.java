@@ -15,14 +15,16 @@ final class Obstacles {
         Peer missing = null;
         Peer present = null;
         for (Peer peer : peers) {
-            if (peer.heardWithin(nowNs, timeouts.unansweredNs())) {
+            if (peer.isUsable(nowNs, timeouts.unansweredNs())) {
                 present = peer;
             } else {
                 missing = peer;
             }
         }
         if (present == null) {
-            return "hears neither peer";
+            return Peer.isStuck(peers[0].said) || Peer.isStuck(peers[1].said)
+                    ? "hears no peer whose disk works"
+                    : "hears neither peer";
         }
         if (missing == null ? self.life.isClaimed() : self.life.isBeingSettledWith(present)) {
             return "catching up";
@@ -46,7 +48,8 @@ final class Obstacles {
             if (!ofHealing.isEmpty()) {
                 return ofHealing;
             }
-            return "halted: a replica restarted without its witness while " + missing.site + " is away. "
+            return "halted: a replica restarted without its witness while " + missing.site
+                    + (Peer.isStuck(missing.said) ? "'s disk is stuck. " : " is away. ")
                     + remediesWithout(missing.site);
         }
         if (self.isVouchedForByOne(peers)) {

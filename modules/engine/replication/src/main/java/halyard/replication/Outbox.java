@@ -116,7 +116,7 @@ final class Outbox {
                 .proposedAfterEpoch(peer == self.proposedTo ? self.journal.tip().epoch() : 0)
                 .preparing(StatusSender.flag(self.role == Role.CANDIDATE && !campaign.hasAsked()))
                 .wanted(intake.wantedFrom(peer))
-                .hearsThird(StatusSender.flag(third.heardWithin(nowNs, timeouts.unansweredNs())))
+                .hearsThird(StatusSender.flag(third.isUsable(nowNs, timeouts.unansweredNs())))
                 .rewinds(intake.rewinds());
         ballot.describe(fields, peer);
         self.tenancies.describe(fields);

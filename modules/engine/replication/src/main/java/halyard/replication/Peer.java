@@ -133,6 +133,16 @@ final class Peer {
         return heard && said.recovering() == Bool.NO;
     }
 
+    /** Whether it is heard, and its disk works. */
+    boolean isUsable(long nowNs, long periodNs) {
+        return heardWithin(nowNs, periodNs) && !isStuck(said);
+    }
+
+    /** A status of an earlier release ends before that field. */
+    static boolean isStuck(StatusDecoder status) {
+        return status.limit() - status.offset() > StatusDecoder.diskStuckEncodingOffset() && status.diskStuckRaw() == 1;
+    }
+
     boolean isDiskLow() {
         return said.diskLowRaw() != 0;
     }

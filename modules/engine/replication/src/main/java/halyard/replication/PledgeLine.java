@@ -5,6 +5,7 @@ import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.PledgeDecoder;
 import halyard.replication.sbe.PledgeEncoder;
 import halyard.replication.sbe.PledgeStep;
+import halyard.replication.sbe.StatusDecoder;
 import halyard.runtime.Link;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
@@ -44,6 +45,9 @@ final class PledgeLine {
     private boolean hasSentAnything;
     private long repeatNs;
     private boolean isHeardOnLink;
+    /** As of its last status. It outlasts the link. */
+    private boolean isStuck;
+
     private long heardNs = -Timeouts.FOREVER_NS;
 
     PledgeLine(Peer peer, Timeouts timeouts) {
@@ -52,13 +56,13 @@ final class PledgeLine {
         said.wrap(saidBytes, 0, PledgeDecoder.BLOCK_LENGTH, PledgeDecoder.SCHEMA_VERSION);
     }
 
-    /** Whether the peer is speaking, even if one of the two shuns the other. */
+    /** Whether the peer is speaking and can store what it says, even if one of the two shuns the other. */
     boolean isPresent(long nowNs) {
-        return isHeardOnLink && silenceNs(nowNs) < timeouts.unansweredNs();
+        return isHeardOnLink && !isStuck && silenceNs(nowNs) < timeouts.unansweredNs();
     }
 
     boolean isLost(long nowNs) {
-        return silenceNs(nowNs) >= timeouts.deadLinkNs();
+        return isStuck || silenceNs(nowNs) >= timeouts.deadLinkNs();
     }
 
     boolean isShunning() {
@@ -70,7 +74,12 @@ final class PledgeLine {
         return held == 0 && said.stepRaw() == PledgeStep.NONE.value() && !isShunning() && !hasSentAnything;
     }
 
-    void onHeard(long nowNs) {
+    void onStatus(StatusDecoder status, long nowNs) {
+        isStuck = Peer.isStuck(status);
+        onHeard(nowNs);
+    }
+
+    private void onHeard(long nowNs) {
         isHeardOnLink = true;
         heardNs = nowNs;
     }
@@ -81,6 +90,7 @@ final class PledgeLine {
             throw new MalformedDataException("its pledge is cut short, or has an unknown code");
         }
         saidBytes.putBytes(0, frame, BODY_AT, PledgeDecoder.BLOCK_LENGTH);
+        isStuck &= !isShunning(); // No status will say that it has mended.
         onHeard(nowNs);
     }
 

@@ -1,6 +1,7 @@
 package halyard.replication;
 
 import halyard.journal.Anchor;
+import halyard.journal.GivenPledge;
 import halyard.journal.Witness;
 import halyard.orders.Site;
 import halyard.replication.sbe.PledgeEncoder;
@@ -50,16 +51,15 @@ public final class Pledges {
     private final Recall recall;
     private final Consumer<Peer> hangUp;
     private final PledgeLine[] lines;
+    private final long startNs;
 
     private State state = State.FREE;
     /** These describe the pledge unless it is free. */
     private PledgeLine holder;
 
     private long id;
-    private KeeperLinks.Keeper keeper = KeeperLinks.Keeper.NONE;
-    /** Whether it stands for the sealed pledge that healed this process, which its keeper can forget but not break. */
-    private boolean isInherited;
-
+    private long keeper;
+    private boolean isStored;
     private int promisedThen;
     private Anchor tipThen = Anchor.ORIGIN;
     private int incarnationThen;
@@ -80,14 +80,15 @@ public final class Pledges {
         this.timeouts = timeouts;
         this.loop = loop;
         this.hangUp = hangUp;
+        startNs = loop.nanoTime();
         witness = self.journal.witness();
         lines = new PledgeLine[] {new PledgeLine(peers[0], timeouts), new PledgeLine(peers[1], timeouts)};
         holder = lines[0];
         if (self.life.isClaimed() && witness.pledge() != 0) {
             state = State.WITNESSED;
             id = witness.pledge();
-            holder = lines[(id & SEAT_BITS) == (markOf(lines[0]) & SEAT_BITS) ? 0 : 1];
-            keeper = KeeperLinks.Keeper.knownBy(witness.pledgeKeeper());
+            holder = lines[isHolderOf(id, lines[0]) ? 0 : 1];
+            keeper = witness.pledgeKeeper();
         } else {
             witness.notePledge(0, 0);
         }
@@ -96,11 +97,6 @@ public final class Pledges {
     /** The holder of this replica's pledge, if it is bound. */
     public @Nullable Site pledgedTo() {
         return state == State.FREE ? null : holder.peer.site;
-    }
-
-    /** Whether only its holder can free it, as when its process has restarted just after healing. */
-    public boolean lacksKeeper() {
-        return state != State.FREE && keeper.isNone();
     }
 
     /** Whether its holder has said that it holds this replica's present pledge, which it has not asked to end. */
@@ -154,10 +150,8 @@ public final class Pledges {
         Peer voucher = voucher();
         if (voucher != null) {
             loop.log("goes on by its pledge, which " + voucher.site + " holds");
-            bind(
-                    State.ENDING,
-                    lineTo(voucher),
-                    keepers.find(lineTo(voucher).said.heldKeeper()));
+            PledgeLine line = lineTo(voucher);
+            bind(State.ENDING, line, line.owed, line.said.heldKeeper());
         } else if (isOwed()) {
             throw new IllegalStateException("it has recovered unbound, while a peer holds its pledge");
         }
@@ -172,21 +166,27 @@ public final class Pledges {
     /** Returns whether the status may be read. */
     boolean admitsStatus(Peer peer, StatusDecoder status, long nowNs) {
         PledgeLine line = lineTo(peer);
-        boolean mayBeNew = isBoundToFormerTenantOf(line) || (!peer.heard && recall.isNeededToMeet(status));
-        line.awaitsRecall = mayBeNew && !recall.carryOutFor(peer.site, nowNs);
+        line.awaitsRecall = mayBeHoldersSuccessor(line, status) && !recall.carryOutFor(peer.site, nowNs);
         if (line.awaitsRecall) {
             return false;
         }
-        line.onHeard(nowNs);
+        line.onStatus(status, nowNs);
         if (self.recovering && status.nonceHeard() == self.nonce) {
             line.owed = line.said.held(); // A holder says so ahead of its first echo on each link.
         }
         return !shuns(peer);
     }
 
+    private boolean mayBeHoldersSuccessor(PledgeLine line, StatusDecoder status) {
+        if (self.journal.state().storesPledges()) {
+            return isHolderOf(recall.stored().id(), line) && recall.mayHaveMoved(line.peer, status);
+        }
+        return isBoundToFormerTenantOf(line) || (!line.peer.heard && recall.mayBeNewTenant(status));
+    }
+
     /** The gateways that an override would have to wait for. */
     public List<String> unreachedKeepers(long nowNs) {
-        return mayHavePledgeOut() ? recall.unreached(nowNs) : List.of();
+        return mayHavePledgeOut() ? recall.unreachedByOverride(nowNs) : List.of();
     }
 
     List<String> unreachedKeepers(OverrideTerms terms, long nowNs) {
@@ -218,10 +218,11 @@ public final class Pledges {
             case WAIVED -> reviewWaived();
         }
         if (self.recovering) {
-            askForSeal();
+            askForSeal(nowNs);
         } else {
             considerGiving(nowNs);
         }
+        keepFolderCurrent(nowNs);
         keepers.describe(self.journal.state().incarnation(), self.tenancies.latest());
         keepers.work(nowNs);
         checkInvariants();
@@ -236,13 +237,18 @@ public final class Pledges {
         PledgeEncoder message = line.begin()
                 .shuns(StatusSender.flag(shuns(peer)))
                 .lifeHeard(line.isShunning() ? witness.peerLife(peer.site.ordinal()) : Witness.NO_LIFE)
-                .released(line.said.step() == PledgeStep.END && line.held == 0 ? line.said.pledge() : 0);
+                .released(letsGo(line) ? line.said.pledge() : 0);
         if (peer.heard) { // Only then is it known not to be a new tenant.
             message.held(line.held).heldKeeper(line.held == 0 ? 0 : line.heldKeeper);
         }
         describeGiven(line, message);
         line.send(link, shuns(peer), nowNs);
         return !shuns(peer);
+    }
+
+    /** One that shuns sends no status, which would show whether it is on a machine that the holder has left. */
+    private boolean letsGo(PledgeLine line) {
+        return line.said.step() == PledgeStep.END && line.held == 0 && (self.isSound() || !shuns(line.peer));
     }
 
     /** For operators, if a pledge keeps this replica and the only peer that it hears apart. Otherwise empty. */
@@ -252,7 +258,9 @@ public final class Pledges {
             if (!unreached.isEmpty()) {
                 return "halted: it can't meet " + line.peer.site + "'s new engine until it reaches "
                         + String.join(" and ", unreached) + ", which may keep a pledge to the former one."
-                        + " Start each, or stop it and drop it from the venue file";
+                        + " Start that gateway on the machine where it last ran. If that is gone or has rebooted, stop the new"
+                        + " engine and run 'halyard resume --without " + line.peer.site + " --stopped "
+                        + String.join(",", unreached) + "'";
             }
         }
         for (PledgeLine line : lines) {
@@ -265,10 +273,8 @@ public final class Pledges {
                 if (!isOwn) {
                     return bond + "Its own note says whether a keeper can free it";
                 }
-                String ofKeeper = noteOfKeeper(keeper.nonce(), id, Ruling.BROKEN, nowNs);
-                return ofKeeper.isEmpty()
-                        ? "halted: " + bond + Obstacles.remediesWithout(missing)
-                        : bond + "It " + ofKeeper;
+                String ofKeeper = noteOfKeeper(bond + "It ", keeper, id, Ruling.BROKEN, nowNs);
+                return ofKeeper.isEmpty() ? "halted: " + bond + Obstacles.remediesWithout(missing) : ofKeeper;
             }
         }
         return "";
@@ -289,22 +295,25 @@ public final class Pledges {
         if (peer.said.nonceHeard() != self.nonce) {
             return "catching up"; // The peer has yet to say what it holds.
         }
-        return noteOfKeeper(line.said.heldKeeper(), line.said.held(), Ruling.SEALED, nowNs);
+        return noteOfKeeper("", line.said.heldKeeper(), line.said.held(), Ruling.SEALED, nowNs);
     }
 
-    /** Empty if that ruling can't come. A keeper dials its replica, which takes up to a second after a restart. */
-    private String noteOfKeeper(long nonce, long pledge, Ruling wanted, long nowNs) {
+    /** Empty if that ruling can't come. */
+    private String noteOfKeeper(String lead, long nonce, long pledge, Ruling wanted, long nowNs) {
         Ruling ruling = keepers.rulingOn(pledge);
-        if (nonce == 0 || (ruling != Ruling.NONE && ruling != wanted)) {
+        if (nonce == KeeperLinks.NONE || (ruling != Ruling.NONE && ruling != wanted)) {
             return "";
         }
-        if (ruling == wanted || keepers.isAlive(KeeperLinks.Keeper.knownBy(nonce), nowNs)) {
-            return "waits for its pledge's keeper to answer";
+        boolean isInReach = keepers.nameOf(nonce, nowNs) != null;
+        if (ruling == wanted || (isInReach && wanted == Ruling.BROKEN) || keepers.isAlive(nonce, nowNs)) {
+            return lead + "waits for its pledge's keeper to answer";
         }
-        List<String> unreached = recall.unreached(nowNs);
-        return unreached.isEmpty()
+        List<String> unlinked = isInReach ? List.of() : recall.unlinked(nowNs);
+        // A keeper dials its replica, which takes up to a second after a restart.
+        String verdict = nowNs - startNs < 2 * timeouts.deadLinkNs() ? "" : "halted: ";
+        return unlinked.isEmpty()
                 ? ""
-                : "waits for " + String.join(" and ", unreached) + ", which may keep its pledge."
+                : verdict + lead + "waits for " + String.join(" and ", unlinked) + ", which may keep its pledge."
                         + " If this lasts, mend the link, or start any that has stopped";
     }
 
@@ -348,10 +357,9 @@ public final class Pledges {
         }
         for (PledgeLine line : lines) {
             PledgeLine third = otherThan(line);
-            KeeperLinks.Keeper chosen =
-                    third.isLost(nowNs) && wouldHold(line, nowNs) ? keepers.choose(nowNs) : KeeperLinks.Keeper.NONE;
-            if (!chosen.isNone()) {
-                bind(State.OFFERED, line, chosen);
+            long chosen = third.isLost(nowNs) && wouldHold(line, nowNs) ? keepers.choose(nowNs) : KeeperLinks.NONE;
+            if (chosen != KeeperLinks.NONE) {
+                bind(State.OFFERED, line, (loop.random().nextLong() & ~HOLDER_BITS) | markOf(line), chosen);
                 loop.log("gives " + line.peer.site + " a soft pledge, since " + third.peer.site + " is away");
                 return;
             }
@@ -360,22 +368,33 @@ public final class Pledges {
 
     private boolean wouldHold(PledgeLine line, long nowNs) {
         return line.peer.isSound()
+                && !line.isLost(nowNs)
+                && !self.diskStuck
                 && line.peer.heardWithin(nowNs, timeouts.takeoverNs())
                 && line.peer.said.hearsThirdRaw() == 0;
     }
 
-    private void bind(State bound, PledgeLine to, KeeperLinks.Keeper itsKeeper) {
+    private void bind(State bound, PledgeLine to, long pledge, long itsKeeper) {
         state = bound;
         holder = to;
-        id = (loop.random().nextLong() & ~HOLDER_BITS) | markOf(to);
+        id = pledge;
         keeper = itsKeeper;
+        isStored = false;
         promisedThen = self.promised();
         tipThen = self.journal.tip();
-        isInherited = bound == State.ENDING;
         recall.onPledgeGiven();
-        // The next process can't know that no later life has healed by the same seal.
-        witness.notePledge(id, isInherited ? 0 : keeper.nonce());
+        witness.notePledge(id, keeper);
         hangUp.accept(otherThan(to).peer);
+    }
+
+    /** A pledge is on the disk before it is offered, and stays there for as long as it may heal. */
+    private void keepFolderCurrent(long nowNs) {
+        if (state != State.FREE) {
+            recall.store(id, keeper, nowNs);
+            isStored |= self.journal.state().isDurableButForNotes();
+        } else if (self.isSound()) {
+            self.journal.state().setPledge(GivenPledge.NONE);
+        }
     }
 
     private void reviewOffer(long nowNs) {
@@ -432,10 +451,7 @@ public final class Pledges {
 
     /** Asks for that too. */
     private boolean isBroken() {
-        if (keeper.isNone() || (isInherited && !holder.isLost(lastTurnNs))) {
-            return false;
-        }
-        keepers.ask(keeper, id, isInherited ? Ruling.FORGOTTEN : Ruling.BROKEN);
+        keepers.ask(keeper, id, Ruling.BROKEN, self.life.id());
         return keepers.rulingOn(id) == Ruling.BROKEN;
     }
 
@@ -445,10 +461,11 @@ public final class Pledges {
         loop.log("is free of its pledge: " + why);
     }
 
-    private void askForSeal() {
+    private void askForSeal(long nowNs) {
         for (PledgeLine line : lines) {
             if (isRedeemable(line)) {
-                keepers.ask(KeeperLinks.Keeper.knownBy(line.said.heldKeeper()), line.owed, Ruling.SEALED);
+                keepers.ask(line.said.heldKeeper(), line.owed, Ruling.SEALED, self.life.id());
+                recall.store(line.owed, line.said.heldKeeper(), nowNs);
             }
         }
     }
@@ -471,9 +488,9 @@ public final class Pledges {
 
     private void describeGiven(PledgeLine line, PledgeEncoder message) {
         if (isBoundTo(line) && state == State.OFFERED) {
-            message.step(PledgeStep.OFFER)
+            message.step(isStored ? PledgeStep.OFFER : PledgeStep.NONE)
                     .pledge(id)
-                    .keeper(keeper.nonce())
+                    .keeper(keeper)
                     .nonceHeard(line.peer.said.nonce())
                     .promised(promisedThen)
                     .lastEpoch(tipThen.epoch())
@@ -506,6 +523,10 @@ public final class Pledges {
 
     private boolean isBoundTo(PledgeLine line) {
         return state != State.FREE && line == holder;
+    }
+
+    private boolean isHolderOf(long pledge, PledgeLine line) {
+        return (pledge & SEAT_BITS) == (markOf(line) & SEAT_BITS);
     }
 
     private boolean isBoundToFormerTenantOf(PledgeLine line) {

@@ -1,5 +1,7 @@
 package halyard.replication;
 
+import halyard.journal.GivenPledge;
+import halyard.journal.StateFile;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.StatusDecoder;
@@ -8,14 +10,18 @@ import halyard.venue.Venue;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Has the site's keepers forget this replica's pledges before it goes on without their holder: by an override, or with a new
- * tenant in the holder's seat. That holder may run on unaware, and would heal a life that is rolled back to before this. Only
- * the keeper can prevent that, and a later life doesn't know which gateway it was, so all are asked.
+ * Ends this replica's pledge at its keeper, before it goes on without the holder: by an override, or with another folder in the
+ * holder's seat. That holder may run on unaware, and would heal a life that is rolled back to before this.
+ *
+ * <p>The folder names the keeper, and only that one's answer or an operator's word will do. An override may also meet a
+ * folder that has forgotten, so it asks every gateway of the site too.
  */
 final class Recall {
     private final Standing self;
+    private final StateFile state;
     private final KeeperLinks keepers;
     private List<String> gateways = List.of();
     /** Whether no keeper can seal any pledge given so far. */
@@ -24,6 +30,7 @@ final class Recall {
     Recall(Standing self, KeeperLinks keepers, Venue venue) {
         this.self = self;
         this.keepers = keepers;
+        state = self.journal.state();
         follow(venue);
     }
 
@@ -36,44 +43,98 @@ final class Recall {
         keepers.endRecall();
     }
 
-    /**
-     * Whether a peer may be a new tenant that would count by this life's word, though an earlier life is pledged to the former
-     * one. If both folders are incomplete, only an override lets it count.
-     */
-    boolean isNeededToMeet(StatusDecoder peer) {
+    /** Has the folder name a pledge that may heal this replica. */
+    void store(long pledge, long keeper, long nowNs) {
+        String gateway = isDone || state.pledge().id() == pledge ? null : keepers.nameOf(keeper, nowNs);
+        if (gateway != null) {
+            state.setPledge(new GivenPledge(pledge, keeper, gateway));
+        }
+    }
+
+    /** The folder of a copy names what its original had out, and only an override lets it count with another such. */
+    GivenPledge stored() {
+        return state.isIncomplete() ? GivenPledge.NONE : state.pledge();
+    }
+
+    /** Whether a peer may be on another folder than the one that it last counted on, where a process may still be running. */
+    boolean mayHaveMoved(Peer peer, StatusDecoder status) {
+        return status.recovering() == Bool.YES
+                && (status.incomplete() == Bool.YES || status.run() < state.latestRun(peer.site.ordinal()));
+    }
+
+    /** For a folder that can't name its pledge: whether a peer may be a new tenant that would count by this life's word. */
+    boolean mayBeNewTenant(StatusDecoder peer) {
         return self.recovering
-                && !self.journal.state().isIncomplete()
+                && !state.isIncomplete()
                 && peer.tenancy() > 0
                 && peer.recovering() == Bool.YES
                 && peer.incomplete() == Bool.YES;
     }
 
     /** Returns whether it is done. A venue file from before the tenant may lack the keeper's gateway. */
-    boolean carryOutFor(Site tenant, long nowNs) {
-        isDone = isDone || (!self.tenancies.isFileOldFor(tenant) && keepers.recall(gateways, nowNs));
-        return isDone;
+    boolean carryOutFor(Site seat, long nowNs) {
+        GivenPledge pledge = stored();
+        return finishIf(
+                pledge.isNone()
+                        ? isDone || (!self.tenancies.isFileOldFor(seat) && keepers.recallAll(gateways, nowNs))
+                        : keepers.recall(pledge.keeper(), nowNs));
     }
 
     boolean carryOutFor(OverrideTerms terms, long nowNs) {
-        boolean isAnswered = keepers.recall(awaitedBy(terms), nowNs);
-        isDone |= isAnswered;
-        return isAnswered;
+        GivenPledge pledge = stored();
+        return finishIf(unreached(terms, nowNs).isEmpty()
+                && keepers.recallAll(awaitedBy(terms), nowNs)
+                && (pledge.isNone() || isStopped(pledge.gateway(), terms) || keepers.recall(pledge.keeper(), nowNs)));
     }
 
-    /** The gateways that hold it up. */
+    /** The gateways that may have the keeper, and have no link. */
+    List<String> unlinked(long nowNs) {
+        return keepers.unreachedAmong(stored().isNone() ? gateways : List.of(stored().gateway()), nowNs);
+    }
+
+    /** The gateways that hold up a meeting with the holder's successor. */
     List<String> unreached(long nowNs) {
-        return keepers.unreachedAmong(gateways, nowNs);
+        return stored().isNone() ? unlinked(nowNs) : unreachedKeeper(nowNs).toList();
+    }
+
+    /** Those that hold up an override, unless the operator vouches for them. */
+    List<String> unreachedByOverride(long nowNs) {
+        return Stream.concat(keepers.unreachedAmong(gateways, nowNs).stream(), unreachedKeeper(nowNs))
+                .distinct()
+                .toList();
     }
 
     List<String> unreached(OverrideTerms terms, long nowNs) {
-        return keepers.unreachedAmong(awaitedBy(terms), nowNs);
+        return Stream.concat(keepers.unreachedAmong(awaitedBy(terms), nowNs).stream(), unreachedKeeper(nowNs))
+                .filter(gateway -> !isStopped(gateway, terms))
+                .distinct()
+                .toList();
+    }
+
+    private Stream<String> unreachedKeeper(long nowNs) {
+        return Stream.of(stored())
+                .filter(pledge -> !pledge.isNone() && keepers.nameOf(pledge.keeper(), nowNs) == null)
+                .map(GivenPledge::gateway);
+    }
+
+    private boolean finishIf(boolean isAnswered) {
+        if (isAnswered) {
+            isDone = true;
+            state.setPledge(GivenPledge.NONE);
+        }
+        return isAnswered;
     }
 
     /** Either venue file may be the older. */
     private Set<String> awaitedBy(OverrideTerms terms) {
         var awaited = new HashSet<>(gateways);
         awaited.addAll(terms.gateways());
-        terms.stoppedGateways().forEach(awaited::remove);
+        awaited.removeIf(gateway -> isStopped(gateway, terms));
         return awaited;
+    }
+
+    private boolean isStopped(String gateway, OverrideTerms terms) {
+        return terms.stoppedGateways().contains(gateway)
+                || terms.stoppedGateways().contains(GatewayNode.anyIn(self.site));
     }
 }

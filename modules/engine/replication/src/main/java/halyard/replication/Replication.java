@@ -186,6 +186,11 @@ public final class Replication {
         self.diskLow = low;
     }
 
+    /** If that lasts, its peers pledge to each other as if it were lost, since it can store no promise. */
+    public void setDiskStuck(boolean stuck, long nowNs) {
+        self.diskStuck = self.disk.isLost(stuck, peers, nowNs);
+    }
+
     /** Such a replica votes and confirms like any other, but stands in no election and is no successor. */
     public void setFollowsOnly(boolean only) {
         hasTakenSides = backing.hasTakenSides(lastTurnNs);

@@ -54,19 +54,22 @@ final class Runs {
         awaitsPeers = true;
     }
 
-    /** Whether it went on by the witness of a folder that, as this peer knows, it had left. */
-    boolean isExposedBy(Peer peer) {
-        return awaitsPeers && peer.said.runHeard() > latestOf(site);
+    /** Whether, as this peer knows, its replica has run on another folder since this one was its own. */
+    boolean isOutrunAt(Peer peer) {
+        return peer.said.runHeard() > latestOf(site);
     }
 
-    /** Returns true if the status shows that this replica has run on a later folder than the one it is recovering on. */
-    boolean onStatus(Peer peer, Peer other, boolean recovering) {
+    /**
+     * Returns true if the status shows that this replica has run on a later folder than the one it is recovering on. A peer's
+     * word counts only once it knows this life too, or it would still confirm the last one's witness.
+     */
+    boolean onStatus(Peer peer, Peer other, boolean isLifeKnown) {
         state.noteRun(peer.site.ordinal(), peer.said.run());
         state.noteRun(other.site.ordinal(), peer.said.thirdsRun());
         judge(peer);
         judge(other);
-        if (peer.said.runHeard() <= latestOf(site)) {
-            hasStoredNumber[peer.site.ordinal()] |= peer.runStored() == latestOf(site);
+        if (!isOutrunAt(peer)) {
+            hasStoredNumber[peer.site.ordinal()] |= isLifeKnown && peer.runStored() == latestOf(site);
             if (awaitsPeers && other.heard) {
                 begin();
             }
@@ -74,12 +77,8 @@ final class Runs {
         }
         state.noteRun(site.ordinal(), peer.said.runHeard());
         hasNumber = false;
-        if (recovering) {
-            state.setIncomplete(true); // In the same write as the number, which would hide the loss.
-        } else {
-            begin();
-        }
-        return recovering;
+        state.setIncomplete(true); // In the same write as the number, which would hide the loss.
+        return true;
     }
 
     void describe(StatusEncoder status, Peer to) {

@@ -37,6 +37,7 @@ final class Standing {
     boolean diverged;
 
     boolean diskLow;
+    boolean diskStuck;
     boolean followsOnly;
     boolean unfit;
     boolean warming;

@@ -93,6 +93,7 @@ final class StatusSender {
                 .successor((short) self.successor)
                 .pinned(flag(self.pinned))
                 .diskLow(flag(self.diskLow))
+                .diskStuck(flag(self.diskStuck))
                 .followsOnly(flag(self.followsOnly))
                 .unfit(flag(self.unfit))
                 .disputed(flag(self.isDisputed()))

@@ -13,11 +13,13 @@ import halyard.runtime.ChannelLoop;
 import halyard.runtime.Cores;
 import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
+import halyard.runtime.NodeMemory;
 import halyard.venue.FeedNode;
 import halyard.venue.GatewayNode;
 import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -60,18 +62,23 @@ public final class GatewayProcess {
                         FeedSettings.ofFeedNode(heapBytes, shards), venue, node, workers, folder));
     }
 
-    /** Serves binary clients. The other services start once its own workers have. It ends only by throwing. */
-    public static void run(Host host, Address address, Runnable startOthers) {
+    /**
+     * Serves binary clients. The other services start once its own workers have. It ends only by throwing.
+     *
+     * @param folder where the node's data would be, which names its memory on this machine
+     */
+    public static void run(Host host, Address address, Path folder, Runnable startOthers) {
         Tuning tuning = host.venue().current().tuning();
         boolean isFeedNode = host.feed().isOfFeedNode();
         var failure = new CompletableFuture<Throwable>();
-        try (var loop = new NettyLoop(host.name(), isFeedNode ? 0 : tuning.spinNs(host.site()), failure::complete)) {
+        try (var memories = new KeeperMemories(host, folder);
+                var loop = new NettyLoop(host.name(), isFeedNode ? 0 : tuning.spinNs(host.site()), failure::complete)) {
             loop.secureWith(host.venue().securityOf(host.name()));
             loop.setBeat(isFeedNode ? FEED_NODE_BEAT_NS : tuning.beatNs(host.site()));
             loop.wakePromptly();
             loop.setMayStepAside(true);
             loop.logLongTurns();
-            loop.start(started -> serve(host, loop, address, server -> {
+            loop.start(started -> serve(host, loop, address, memories, server -> {
                 startOthers.run();
                 server.listen(address);
             }));
@@ -81,7 +88,12 @@ public final class GatewayProcess {
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop listener, Address address) {
-        return serve(host, listener, address, server -> server.listen(address));
+        return listen(host, listener, address, (shard, loop) -> ByteBuffer.allocate(NodeMemory.SIZE));
+    }
+
+    /** The same, with memory for its keeper that outlives the process. */
+    public static Duty listen(Host host, ChannelLoop listener, Address address, KeeperMemory memory) {
+        return serve(host, listener, address, memory, server -> server.listen(address));
     }
 
     /** The names of the threads that carry its orders. */
@@ -95,10 +107,12 @@ public final class GatewayProcess {
                 1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER);
     }
 
-    private static Duty serve(Host host, ChannelLoop listener, Address address, Consumer<BinaryServer> listen) {
+    private static Duty serve(
+            Host host, ChannelLoop listener, Address address, KeeperMemory memory, Consumer<BinaryServer> listen) {
         if (!host.feed().isOfFeedNode()) {
             listener.spawn(
-                    "pledge-keeper", loop -> new PledgeKeeper(host.venue(), host.site(), host.name(), address, loop));
+                    "pledge-keeper",
+                    loop -> new PledgeKeeper(host.venue(), host.site(), host.name(), address, memory, loop));
         }
         // Only session 0 goes to a feed's thread, and until then it stays with the listener.
         return host.serve(

@@ -16,24 +16,24 @@ import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.Ruling;
 import halyard.venue.Venue;
 import halyard.venue.VenueWatch;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rules on the pledges of its own site's replicas. The first to ask about one decides whether it is broken or sealed,
- * and all who ask later hear the same. It knows nothing else of them, and stores nothing: a pledge names a nonce that only this process has.
+ * Rules on the pledges of its own site's replicas. The first to ask about one decides whether it is broken or sealed. It knows
+ * nothing else of them: a pledge names a nonce that only its {@link Rulings} have.
  *
- * <p>A replica has it forget them all before the shard goes on without a holder. In case an operator has wrongly called this
+ * <p>A replica has it end its term before the shard goes on without a holder. In case an operator has wrongly called this
  * gateway stopped, it also seals nothing for a replica that knows less than it does of overrides and new tenants.
  */
 final class PledgeKeeper implements Duty {
     private static final int MAX_FRAME_LENGTH = 4096;
-    private static final int QUESTION_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH + AskKeeperDecoder.BLOCK_LENGTH;
-    /** Past this it forgets those of the shard. */
-    private static final int MAX_RULINGS = 1 << 16;
+    private static final int SHORTEST_QUESTION = AskKeeperDecoder.lifeEncodingOffset();
+    /** No operator sees a gateway missed, calls it stopped and resumes in less. */
+    private static final long LONGEST_STALL_NS = 5_000_000_000L;
 
     private final VenueWatch file;
     private final Venue venue;
@@ -49,7 +49,7 @@ final class PledgeKeeper implements Duty {
     private final KeeperRulingEncoder answer = new KeeperRulingEncoder();
     private long ranNs;
 
-    PledgeKeeper(VenueWatch file, Site site, String name, Address ownAddress, Loop loop) {
+    PledgeKeeper(VenueWatch file, Site site, String name, Address ownAddress, KeeperMemory memory, Loop loop) {
         this.file = file;
         venue = file.forDialling();
         this.site = site;
@@ -58,22 +58,24 @@ final class PledgeKeeper implements Duty {
         this.name = name;
         timeoutNs = venue.tuning().takeoverTimeoutNs();
         ranNs = loop.nanoTime();
-        lines = IntStream.range(0, venue.shardCount()).mapToObj(Line::new).toList();
+        lines = IntStream.range(0, venue.shardCount())
+                .mapToObj(shard -> new Line(shard, memory.of(shard, loop)))
+                .toList();
     }
 
     @Override
     public long work(long nowNs) {
-        forgetIfItStoodStill(nowNs);
+        endTermsIfItStoodStill(nowNs);
         for (int i = 0; i < lines.size(); i++) {
             lines.get(i).work(nowNs);
         }
-        return nowNs + 2 * timeoutNs;
+        return nowNs + Math.min(2 * timeoutNs, LONGEST_STALL_NS / 8);
     }
 
-    /** A process that stood still may have missed an override. To forget is always safe. */
-    private void forgetIfItStoodStill(long nowNs) {
-        if (nowNs - ranNs > 8 * timeoutNs) {
-            lines.forEach(Line::forget);
+    /** A process that stood still may have missed an override. */
+    private void endTermsIfItStoodStill(long nowNs) {
+        if (nowNs - ranNs > LONGEST_STALL_NS) {
+            lines.forEach(line -> line.rulings.endTerm());
         }
         ranNs = nowNs;
     }
@@ -84,14 +86,14 @@ final class PledgeKeeper implements Duty {
         private final int shard;
         private final Dials dials;
         private final int[] latestTenancies = new int[Site.COUNT];
-        private final Long2ObjectHashMap<Ruling> rulings = new Long2ObjectHashMap<>();
-        private long nonce = loop.random().nextLong() | 1;
+        private final Rulings rulings;
         private @Nullable Link open;
         private long heardNs;
         private int latestIncarnation;
 
-        Line(int shard) {
+        Line(int shard, ByteBuffer memory) {
             this.shard = shard;
+            rulings = new Rulings(memory, loop.random());
             Address address = venue.route(site, venue.replicaAddress(shard, site));
             dials = new Dials(() -> loop.connect(address, MAX_FRAME_LENGTH, this), 2 * timeoutNs, maxSilenceNs);
         }
@@ -123,37 +125,23 @@ final class PledgeKeeper implements Duty {
 
         @Override
         public void onFrame(Link link, DirectBuffer frame, int length) {
-            if (length < QUESTION_LENGTH
+            if (length < MessageHeaderDecoder.ENCODED_LENGTH
                     || kind.wrap(frame, 0).templateId() != AskKeeperDecoder.TEMPLATE_ID
+                    || length < kind.encodedLength() + Math.max(SHORTEST_QUESTION, kind.blockLength())
                     || question.wrapAndApplyHeader(frame, 0, kind).wantedRaw() > Ruling.FORGOTTEN.value()) {
                 link.close(); // A refusal, which the gateway's other links report.
                 return;
             }
             heardNs = loop.nanoTime();
-            forgetIfItStoodStill(heardNs);
+            endTermsIfItStoodStill(heardNs);
             Ruling wanted = isOutdated() && question.wanted() == Ruling.SEALED ? Ruling.NONE : question.wanted();
-            Ruling ruling = rule(question.keeper(), question.pledge(), wanted);
+            long life = kind.blockLength() < AskKeeperDecoder.BLOCK_LENGTH ? Rulings.NO_LIFE : question.life();
+            Ruling ruling = rulings.rule(question.keeper(), question.pledge(), wanted, life);
             link.commit(answer.wrapAndApplyHeader(link.claim(MAX_FRAME_LENGTH), 0, header)
-                    .keeper(nonce)
+                    .keeper(rulings.nonce())
                     .pledge(question.pledge())
                     .ruling(ruling)
                     .limit());
-        }
-
-        private Ruling rule(long keeper, long pledge, Ruling wanted) {
-            if ((wanted == Ruling.FORGOTTEN && keeper == nonce) || rulings.size() == MAX_RULINGS) {
-                forget();
-            }
-            if (keeper != nonce || wanted == Ruling.NONE) {
-                return wanted == Ruling.FORGOTTEN ? wanted : Ruling.NONE;
-            }
-            Ruling earlier = rulings.putIfAbsent(pledge, wanted);
-            return earlier == null ? wanted : earlier;
-        }
-
-        void forget() {
-            rulings.clear();
-            nonce = loop.random().nextLong() | 1;
         }
 
         /** Notes what the question knows, too. */

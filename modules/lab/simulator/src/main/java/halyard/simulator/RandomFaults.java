@@ -57,7 +57,8 @@ final class RandomFaults {
         REPLACE_SITE,
         STALE_FILE,
         SLOW_LINK,
-        GATEWAY_CUT
+        GATEWAY_CUT,
+        GATEWAY_MOVE
     }
 
     /** What replicas log at the steps where a fault does the most harm. */
@@ -88,7 +89,8 @@ final class RandomFaults {
             Fault.OTHER_MACHINE,
             Fault.FAILED_DISK,
             Fault.GATEWAY_LOSS,
-            Fault.GATEWAY_CUT);
+            Fault.GATEWAY_CUT,
+            Fault.GATEWAY_MOVE);
 
     private static final int MAX_AIMED = 12;
     private static final long HALT_NS = 2000 * MS;
@@ -320,6 +322,11 @@ final class RandomFaults {
                         gateway::startIfDown);
             case GATEWAY_PAUSE -> lasting(gateway.loop()::pause, gateway.loop()::resume);
             case GATEWAY_CUT -> lasting(gateway::cutFromEngines, gateway::joinEngines);
+            case GATEWAY_MOVE -> {
+                if (!gateway.hasMoved()) {
+                    lasting(gateway::move, gateway::joinNamesakes);
+                }
+            }
             case ARCHIVE_AWAY -> lasting(() -> replica.setArchiveAway(true), () -> replica.setArchiveAway(false));
             case ARCHIVE_HUNG ->
                 lasting(

@@ -29,6 +29,24 @@ final class Seats {
     void replace(Site site) {
         earlierFiles.add(venue.venue);
         venue.venue = fileThatReplaces(site);
+        startOnNewMachines(site);
+    }
+
+    /** The same without {@code site replace}, so with the same tenancy. Its name leads every other node there at once. */
+    void startNamesake(Site site) {
+        String host = site + "-namesake-" + formerTenants.size();
+        venue.venue = venue.venue.withEngines(venue.venue.engines().stream()
+                .map(node -> node.site() == site
+                        ? node.asTenant(
+                                node.tenancy(), new Address(host, node.address().port()))
+                        : node)
+                .toList());
+        startOnNewMachines(site);
+        venue.replicas.forEach(replica -> replica.engine.giveFile(venue.venue));
+        venue.gateways.forEach(gateway -> gateway.setFile(venue.venue));
+    }
+
+    private void startOnNewMachines(Site site) {
         formerTenants.addAll(venue.replicasIn(site));
         venue.venue.engines().stream()
                 .filter(node -> node.site() == site)

@@ -67,9 +67,10 @@ final class SimulatedEngine {
         }
     }
 
-    /** A later tenant's differs from the first's. */
+    /** A later machine's differs from the first's. */
     String logName() {
-        return node.tenancy() == 0 ? node.name() : node.name() + "/" + node.tenancy();
+        String host = node.address().host();
+        return host.equals(node.site().toString()) ? node.name() : node.name() + "/" + host;
     }
 
     void expectDiskFailure() {

@@ -36,6 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The production replicas, gateways and client library of three sites, on a fake clock, network and disks. */
@@ -209,9 +210,17 @@ final class SimulatedVenue {
                 .allMatch(shard -> replica(venue.homeOf(shard), shard).isIn(Phase.PRIMARY));
     }
 
+    /** A pledge whose keeper and holder have both lost all that they knew needs an operator, so that is left to stories. */
     void losePower(Site site) {
+        boolean needsKeepers = replicasIn(site).stream().anyMatch(SimulatedReplica::mayHavePledgeOut)
+                && replicas.stream().anyMatch(replica -> replica.site != site && replica.hasBadDisk());
         replicasIn(site).forEach(SimulatedReplica::losePower);
-        gatewaysIn(site).forEach(gateway -> gateway.loop().killSilently());
+        if (needsKeepers) {
+            gatewaysIn(site).forEach(gateway -> gateway.loop().killSilently());
+        } else {
+            gatewaysIn(site).forEach(SimulatedGateway::losePower);
+            replicasIn(site).forEach(SimulatedReplica::onKeepersLost);
+        }
     }
 
     /** Ends every fault, and starts what is down. */
@@ -228,6 +237,7 @@ final class SimulatedVenue {
         }
         for (SimulatedGateway gateway : gateways) {
             gateway.startIfDown();
+            gateway.joinNamesakes();
             restore(gateway.loop());
         }
     }
@@ -310,7 +320,9 @@ final class SimulatedVenue {
     }
 
     private void requireNoAlarm(LogLine line) {
-        if (line.text().startsWith("ALARM") && replicas.stream().noneMatch(replica -> replica.expectsAlarm(line))) {
+        if (line.text().startsWith("ALARM")
+                && Stream.concat(replicas.stream(), seats.formerTenants.stream())
+                        .noneMatch(replica -> replica.expectsAlarm(line))) {
             throw new SimulationFailure(line.toString());
         }
     }

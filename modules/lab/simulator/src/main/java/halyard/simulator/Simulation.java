@@ -82,6 +82,10 @@ final class Simulation {
         return Math.floorMod(world.seed(), 23) < 6;
     }
 
+    private boolean strandsAPledge() {
+        return Math.floorMod(world.seed(), 23) >= 19;
+    }
+
     private Tally run() {
         shapeNetwork(world);
         for (Site site : Site.values()) {
@@ -101,6 +105,10 @@ final class Simulation {
         perhapsEndureALastingFault();
         if (hasLongOutages()) {
             new HealingOutage(venue, faults, this::requireAcks, this::orderOnEachShard).play();
+            venue.settle();
+        }
+        if (strandsAPledge()) {
+            new StrandedPledge(venue, faults, this::orderOnEachShard).play();
             venue.settle();
         }
         if (random.nextInt(6) == 0) {
@@ -189,19 +197,18 @@ final class Simulation {
         return faults;
     }
 
-    /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone, unless one has healed and then restarted, and is still bound. */
+    /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone. */
     private void goOnWithTwoSoundSites() {
         Site lost = venue.anySite();
-        if (venue.replicas.stream().allMatch(replica -> replica.site == lost || mayServeWithout(lost, replica))) {
+        if (venue.replicas.stream().allMatch(replica -> replica.site == lost || isSound(replica))) {
             world.network().isolate(lost.ordinal());
             requireAcksWithout(lost, AFTERMATH_LIMIT_NS);
             world.network().heal();
         }
     }
 
-    private static boolean mayServeWithout(Site lost, SimulatedReplica replica) {
-        return (replica.isServing() || replica.isIn(Phase.SEEKING))
-                && !(replica.isPledgedTo(lost) && replica.replica().pledges().lacksKeeper());
+    private static boolean isSound(SimulatedReplica replica) {
+        return replica.isServing() || replica.isIn(Phase.SEEKING);
     }
 
     private void perhapsEndureALastingFault() {

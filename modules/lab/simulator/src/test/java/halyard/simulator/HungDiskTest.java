@@ -1,30 +1,79 @@
 package halyard.simulator;
 
+import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.client.Cursors;
-import halyard.client.Subscription;
 import halyard.orders.Site;
-import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A replica whose disk hangs keeps up from memory, but can't read its past. */
-final class HungDiskTest extends Scenario {
+/** A replica whose disk hangs still speaks, but counts as a lost site. */
+final class HungDiskTest extends PledgeScenario {
+    private static final long HANG_NS = 15 * SECOND;
+
+    @ParameterizedTest
+    @CsvSource({"WEST, NORTH", "WEST, SOUTH", "SOUTH, NORTH", "SOUTH, WEST", "NORTH, SOUTH", "NORTH, WEST"})
+    void anotherEngineRebootsBesideIt(Site hung, Site rebooting) {
+        SimulatedReplica giver = venue.replica(rebooting, 0);
+        SimulatedReplica holder = venue.replica(Site.at(Site.COUNT - hung.ordinal() - rebooting.ordinal()), 0);
+        hang(venue.replica(hung, 0));
+        world.runFor(SECOND);
+        awaitPledges(giver, holder);
+        long sequence = trade(holder, 1).sequence();
+
+        reboot(giver);
+
+        assertThat(trade(holder, 1).sequence()).isEqualTo(sequence + 1);
+    }
+
     @Test
-    void itsSitesGatewayReadsOlderEventsFromAnotherReplica() {
-        long position = trade(north, 3000).position();
-        for (String worker : List.of("sync", "excerpts", "pages", "probe")) {
-            north.loop().setWorkerLatency(worker, 20 * SECOND, 20 * SECOND);
-        }
-        venue.gateway(Site.NORTH).loop().kill(); // It too has recent events in memory.
-        venue.gateway(Site.NORTH).startIfDown();
-        world.runFor(6 * SECOND);
+    void thePledgesEndOnceItWorks() {
+        hang(west);
+        world.runFor(SECOND);
+        awaitPledges(north, south);
+        world.runFor(5 * SECOND);
+        assertThat(timesLogged("a soft pledge")).isEqualTo(2);
 
-        SimulatedClient resumed = venue.newClient(Site.NORTH, 9, Cursors.NONE);
-        resumed.subscribe(
-                new Subscription(List.of(), false, new Cursors(venue.venue.id(), List.of(new Cursors.Shard(0, 0, 0)))));
+        slowSyncs(west, MS);
 
-        runUntil("the replay", 2 * SECOND, () -> resumed.streamPosition(0) >= position);
-        resumed.leave();
+        runUntil("their end", HANG_NS, () -> !north.isPledgedTo(Site.SOUTH) && !south.isPledgedTo(Site.NORTH));
+    }
+
+    @Test
+    void disksThatAreAllAsSlowAreNotLost() {
+        venue.replicas.forEach(replica -> slowSyncs(replica, 4 * SECOND));
+        send(north, 1);
+
+        world.runFor(12 * SECOND);
+
+        assertThat(timesLogged("a soft pledge")).isZero();
+    }
+
+    @Test
+    void aRebootThatComesBeforeThePledgeSaysThatTheShardHasHalted() {
+        hang(west);
+        reboot(north);
+
+        assertHalted(south);
+
+        assertThat(north.replica().note())
+                .startsWith("halted: ")
+                .contains("west's disk is stuck", "resume --without west");
+        assertThat(south.replica().note()).isEqualTo(north.replica().note());
+    }
+
+    @AfterEach
+    void outlastTheHang() {
+        venue.healEverything();
+        world.runFor(HANG_NS);
+    }
+
+    private void hang(SimulatedReplica replica) {
+        slowSyncs(replica, HANG_NS);
+        send(north, 1);
+        world.runFor(100 * MS);
     }
 }

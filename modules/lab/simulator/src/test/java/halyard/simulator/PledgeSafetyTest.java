@@ -95,8 +95,8 @@ final class PledgeSafetyTest extends PledgeScenario {
         south.losePower();
 
         world.newLoop("straggler", Site.SOUTH.ordinal())
-                .connect(north.engine.node.addressOf(0), 1 << 20, new StragglingOffer(venue.venue));
-        runUntil("its status", SECOND, () -> journal(north).witness().peerLife(1) == StragglingOffer.LIFE);
+                .connect(north.engine.node.addressOf(0), 1 << 20, new StragglingOffer(venue.venue, 77));
+        runUntil("its status", SECOND, () -> journal(north).state().latestRun(1) == 77);
         world.runFor(100 * MS);
 
         assertThat(north.holdsPledgeOf(Site.SOUTH)).isFalse();

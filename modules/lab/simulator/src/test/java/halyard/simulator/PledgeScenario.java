@@ -41,6 +41,12 @@ abstract class PledgeScenario extends Scenario {
         world.runFor(10 * MS);
     }
 
+    /** No later process can then rule on the pledges that it kept. */
+    final void rebootKeeperOf(SimulatedReplica replica) {
+        venue.gateway(replica.site).losePower();
+        venue.gateway(replica.site).startIfDown();
+    }
+
     final void cutKeeperOf(SimulatedReplica replica) {
         venue.gateway(replica.site).cutFromEngines();
     }

@@ -5,6 +5,7 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -44,7 +45,7 @@ final class PledgeTest extends PledgeScenario {
         south.startIfDown();
 
         assertNeitherAdvisesAnOverride(north, south);
-        assertThat(south.replica().note()).contains("which may keep its pledge");
+        assertThat(south.replica().note()).startsWith("halted: ").contains("which may keep its pledge");
         joinKeeperOf(south);
         assertNeitherAdvisesAnOverride(north, south);
 
@@ -62,7 +63,9 @@ final class PledgeTest extends PledgeScenario {
         south.startIfDown();
 
         assertNeitherAdvisesAnOverride(south, west);
-        assertThat(south.replica().note()).contains("is pledged to north", "which may keep its pledge");
+        assertThat(south.replica().note())
+                .startsWith("halted: ")
+                .contains("is pledged to north", "which may keep its pledge");
         joinKeeperOf(south);
         assertNeitherAdvisesAnOverride(south, west);
 
@@ -299,6 +302,68 @@ final class PledgeTest extends PledgeScenario {
     }
 
     @Test
+    void theSameThoughBothRestart() {
+        isolate(south);
+        awaitPledges(north, west);
+
+        venue.losePower(Site.NORTH);
+        restartKeeperOf(west);
+        restartProcess(west);
+        network.heal();
+
+        trade(south, 1);
+    }
+
+    @Test
+    @KnownBug("lost-keeper-halts-two-sites")
+    void theSameThoughTheKeepersMachineRebootsToo() {
+        isolate(south);
+        awaitPledges(north, west);
+
+        venue.losePower(Site.NORTH);
+        rebootKeeperOf(west);
+        network.heal();
+
+        world.runFor(4 * SECOND);
+        trade(south, 1);
+    }
+
+    @Test
+    void aHealedLifeThatRestartsIsFreedWithoutItsHolder() {
+        isolate(west);
+        awaitPledges(north, south);
+        reboot(south);
+        runUntilLogged(south, "goes on by its pledge");
+        network.resetLinksOf(south.loop());
+        cutKeeperOf(south);
+        restartProcess(south);
+        runUntilLogged(south, "goes on by its witness");
+        assertThat(south.isPledgedTo(Site.NORTH)).isTrue();
+
+        leaveOnly(south, west);
+        joinKeeperOf(south);
+
+        runUntilLogged(south, "its keeper has broken it");
+        trade(south, 1);
+    }
+
+    @Test
+    void aKeeperThatStallsForSecondsStillHeals() {
+        isolate(west);
+        awaitPledges(north, south);
+        north.losePower();
+        world.runFor(2 * SECOND);
+        venue.gateway(Site.NORTH).loop().pause();
+        world.runFor(4 * SECOND);
+        venue.gateway(Site.NORTH).loop().resume();
+
+        north.startIfDown();
+
+        awaitRecovery(north);
+        trade(south, 1);
+    }
+
+    @Test
     void aKeeperThatIsLostLaterThanTheHolderIsNotMissed() {
         isolate(south);
         awaitPledges(north, west);
@@ -312,10 +377,10 @@ final class PledgeTest extends PledgeScenario {
     }
 
     @Test
-    void aPledgeWhoseHolderAndKeeperAreLostHaltsUntilAnyEngineIsInTheHoldersSeat() {
+    void aPledgeWhoseHolderAndKeeperAreLostHaltsUntilTheHolderIsBack() {
         long sequence = haltUnderSouthsPledge();
 
-        rebootEmpty(north);
+        north.startIfDown();
 
         assertThat(trade(south, 1).sequence()).isGreaterThan(sequence);
     }
@@ -324,7 +389,8 @@ final class PledgeTest extends PledgeScenario {
     void orUntilAnOperatorResumesWithoutIt() {
         long sequence = haltUnderSouthsPledge();
 
-        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, south, Site.NORTH, venue.gateway(Site.SOUTH)))
+                .isEmpty();
         assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
 
         SimulatedClient.Answer answer = trade(south, 1);
@@ -399,7 +465,7 @@ final class PledgeTest extends PledgeScenario {
         awaitPledges(north, south);
         south.kill();
         north.losePower();
-        restartKeeperOf(south);
+        rebootKeeperOf(south);
         south.startIfDown();
         network.heal();
 

@@ -12,9 +12,9 @@ import halyard.venue.Venue;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** All that South says on a new link before it has heard anything on it, while it offers a pledge. */
-record StragglingOffer(Venue venue) implements LinkHandler {
-    static final long LIFE = 77;
+/** All that South says on a new link before it has heard anything on it, in an earlier life that offers a pledge. */
+record StragglingOffer(Venue venue, int run) implements LinkHandler {
+    private static final long LIFE = 77;
 
     private static final int MAX_FRAME = 1024;
     private static final short NO_SITE = 255;
@@ -36,6 +36,7 @@ record StragglingOffer(Venue venue) implements LinkHandler {
         link.commit(new StatusEncoder()
                 .wrapAndApplyHeader(emptyFrame(link), 0, header)
                 .life(LIFE)
+                .run(run)
                 .successor(NO_SITE)
                 .waived(NO_SITE)
                 .limit());

@@ -5,7 +5,7 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
-import halyard.fakeruntime.KnownBug;
+import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -183,7 +183,6 @@ final class WitnessTest extends Scenario {
     }
 
     @Test
-    @KnownBug("late-link-voids-witness")
     void aLateLinkFromAnEarlierLifeDoesNotVoidIt() {
         // South accepts a dial, and then a cut holds North's first words on it.
         network.block(Site.SOUTH.ordinal(), Site.NORTH.ordinal());
@@ -202,6 +201,21 @@ final class WitnessTest extends Scenario {
         north.startIfDown();
 
         trade(south, 1);
+    }
+
+    @Test
+    void norDoesOneThatIsSureToComeWhileItsReplicaIsDown() {
+        isolate(west);
+        south.kill();
+        FakeLoop straggler = world.newLoop("straggler", Site.SOUTH.ordinal());
+        straggler.connect(north.engine.node.addressOf(0), 1 << 20, new StragglingOffer(venue.venue, 0));
+        runUntilLogged(north, "hears south again");
+        straggler.kill();
+
+        south.startIfDown();
+
+        runUntilLogged(south, "goes on by its witness");
+        trade(north, 1);
     }
 
     @Test

@@ -52,15 +52,17 @@ final class Resumption {
     void requireKeepersInReach(StoppedGateways stopped) {
         List<String> unreached = Wait.poll(
                 patience.compareTo(RELINK_LIMIT) < 0 ? patience : RELINK_LIMIT,
-                () -> askBoth(false).stream()
-                        .flatMap(state -> state.unreachedKeepers().stream())
-                        .filter(name -> !stopped.names().contains(name))
+                () -> pair.stream()
+                        .flatMap(site -> replicas.ask(site, false).stream()
+                                .flatMap(state -> state.unreachedKeepers().stream())
+                                .filter(name -> !stopped.covers(name, site)))
                         .toList(),
                 List::isEmpty);
         if (!unreached.isEmpty()) {
             throw new ClusterException("nothing was changed; an engine can't reach " + String.join(" and ", unreached)
-                    + " in its own site. Such a gateway may keep a pledge by which " + missing
-                    + " could undo later acks. Mend its link, or make sure that it is stopped and add --stopped "
+                    + " in its own site, or not on the machine where it ran before. Such a gateway may keep a pledge by which "
+                    + missing
+                    + " could undo later acks. Mend its link, or make sure that it is stopped there and add --stopped "
                     + String.join(",", unreached));
         }
     }

@@ -135,7 +135,7 @@ public final class InboundLink implements LinkHandler {
         if (requests == null) {
             return;
         }
-        Phase shown = diskIsStuck && phase == Phase.BACKUP ? Phase.STUCK : phase;
+        Phase shown = diskIsStuck && (phase == Phase.BACKUP || phase == Phase.SEEKING) ? Phase.STUCK : phase;
         long micros = desk.replication.clock().microsAt(nowNs);
         replies.status(shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, note);
     }

@@ -1,0 +1,201 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.venue.Venue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A process is cut off and runs on, and another takes its name. That proves nothing of the first. */
+final class NamesakeTest extends PledgeScenario {
+    private final SimulatedGateway keeper = venue.gateway(Site.WEST);
+
+    @ParameterizedTest
+    @EnumSource
+    void aKeepersNamesakeFreesNobody(RecallTest.Giver giver) {
+        strandWestsPledge(giver);
+
+        keeper.move();
+
+        assertHalted(south);
+        keeper.joinNamesakes();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norDoesItLetANewTenantCount(RecallTest.Giver giver) {
+        strandWestsPledge(giver);
+        keeper.move();
+
+        SimulatedReplica tenant = replaceNorth();
+
+        assertStaysRecovering(tenant);
+        assertThat(west.replica().note()).startsWith("halted: ").contains("--stopped " + keeper.node.name());
+        keeper.joinNamesakes();
+        awaitRecovery(tenant);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norAnOverrideWithoutTheOperatorsWord(RecallTest.Giver giver) {
+        strandWestsPledge(giver);
+        rebootKeeperOf(west);
+        world.runFor(2 * SECOND);
+
+        assertThat(Operator.resume(venue, west, Site.NORTH)).contains("can't reach " + keeper.node.name());
+
+        assertThat(Operator.resume(venue, west, Site.NORTH, keeper)).isEmpty();
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        trade(south, 1);
+        north.tamper(FakeDisk::wipe);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aKeeperThatLeavesTheVenueFileIsNotTakenForStopped(RecallTest.Giver giver) {
+        strandWestsPledge(giver);
+        SimulatedReplica tenant = replaceNorth();
+
+        west.engine.giveFile(without(keeper));
+
+        assertStaysRecovering(tenant);
+        keeper.joinEngines();
+        awaitRecovery(tenant);
+        west.engine.giveFile(venue.venue);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aHoldersNamesakeOnAnEmptyDiskLetsGoOfNothing(RecallTest.Giver giver) {
+        strandWestsPledge(giver);
+
+        venue.seats.startNamesake(Site.NORTH);
+
+        assertStaysRecovering(venue.replica(Site.NORTH, 0));
+        assertHalted(south);
+        north.losePower();
+    }
+
+    @Test
+    void aGiverWhoseNamesakeHasHealedStaysBound() {
+        isolate(south);
+        awaitPledges(north, west);
+        west.loop().pause();
+        venue.seats.startNamesake(Site.WEST);
+        awaitRecovery(venue.replica(Site.WEST, 0));
+        trade(north, 3);
+        venue.replica(Site.WEST, 0).losePower();
+        leaveOnly(south, west);
+
+        restartKeeperOf(west);
+        Seats.redirect(keeper.loop(), west.engine.file());
+        Seats.redirect(south.loop(), west.engine.file());
+        west.loop().resume();
+
+        assertHalted(south);
+        west.losePower();
+        Seats.redirect(south.loop(), venue.venue);
+    }
+
+    @Test
+    void anEngineStopsOnceItHearsThatItsNamesakeHasRun() {
+        north.loop().pause();
+        venue.seats.startNamesake(Site.NORTH);
+        SimulatedReplica namesake = venue.replica(Site.NORTH, 0);
+        awaitRecovery(namesake);
+        cut(south, west);
+        cut(north, west);
+        trade(south, 3);
+        namesake.losePower();
+        leaveOnly(north, west);
+
+        north.expectAlarm();
+        north.loop().resume();
+
+        assertHalted(west);
+        assertThat(north.isIn(Phase.DIVERGED)).isTrue();
+    }
+
+    @Test
+    void aRebootBesideAnEmptiedTenantWaitsForNoGatewayIfNoPledgeIsOut() {
+        SimulatedReplica tenant = replaceNorth();
+        north.losePower();
+        awaitRecovery(tenant);
+        world.runFor(SECOND);
+        keeper.loop().kill();
+
+        reboot(west);
+        rebootEmpty(tenant);
+
+        awaitRecovery(west);
+        trade(south, 1);
+    }
+
+    /** The operator leaves out North and calls the keeper stopped, and is wrong about both. */
+    @Test
+    @KnownBug("outdated-keeper-seals-a-pledge")
+    void aKeeperThatIsWronglyCalledStoppedUndoesNoAck() {
+        strandWestsPledge(RecallTest.Giver.REBOOTS);
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, west, Site.NORTH, keeper)).isEmpty();
+        long acked = trade(south, 3).sequence();
+        venue.acceptLoss(); // Or the ledger would end the story before the client sees it.
+        west.tamper(FakeDisk::wipe);
+        leaveOnly(north, west);
+        keeper.joinEngines();
+        north.loop().resume();
+
+        west.startIfDown();
+
+        world.runFor(4 * SECOND);
+        boolean hasGoneOnWithoutThem = west.isServing() && north.isServing();
+        south.tamper(FakeDisk::wipe);
+        assertThat(hasGoneOnWithoutThem)
+                .as("North and West serve without sequence " + acked)
+                .isFalse();
+    }
+
+    /** North is frozen with it, and its keeper is cut off. South is back. */
+    private void strandWestsPledge(RecallTest.Giver giver) {
+        isolate(south);
+        awaitPledges(north, west);
+        north.loop().pause();
+        keeper.cutFromEngines();
+        switch (giver) {
+            case RUNS_ON -> {}
+            case RESTARTS -> restartProcess(west);
+            case REBOOTS -> reboot(west);
+        }
+        network.heal();
+        world.runFor(2 * SECOND);
+    }
+
+    private SimulatedReplica replaceNorth() {
+        venue.seats.replace(Site.NORTH);
+        south.engine.giveFile(venue.venue);
+        west.engine.giveFile(venue.venue);
+        venue.gateways.forEach(gateway -> gateway.setFile(venue.venue));
+        return venue.replica(Site.NORTH, 0);
+    }
+
+    private Venue without(SimulatedGateway gateway) {
+        Venue file = venue.venue;
+        return new Venue(
+                file.id(),
+                file.shardCount(),
+                file.engines(),
+                file.gateways().stream()
+                        .filter(node -> !node.equals(gateway.node))
+                        .toList(),
+                file.instruments(),
+                file.firms(),
+                file.routes(),
+                file.tuning());
+    }
+}
