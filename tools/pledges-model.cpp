@@ -2,17 +2,19 @@
 //
 //   g++ -O3 -o /tmp/model tools/pledges-model.cpp
 //   /tmp/model faults=2 pledges=1                 every state within those bounds
+//   /tmp/model faults=2 pledged=1                 only those that follow South's pledge to North
 //   /tmp/model faults=2 without=recount           the same with one rule removed; prints a shortest trace
 //
 // Any message may be lost, and with late=1 one may be held until its link carries another. There are no clocks: anyone may
-// stand, pledge or end a pledge at any time, and a keeper may rule either way or restart.
-// A keeper hears at once of a tenant that its replica has heard of. firm=1 adds pledges without a keeper, which fail with tenants=1.
+// stand, pledge or end a pledge at any time. A keeper may rule either way, end its term by a restart, a stall or a recall, or
+// with roams=1 start on another machine and run on. It hears nothing that a replica doesn't ask it.
 // Faults: a process restarts on its witness; a machine reboots on its own disk, an old one or an empty one; with moves=1 a
-// replica moves to a new machine and back; with tenants=1 a seat gets a new tenant while the former runs on, and every
-// venue file but the new tenant's is stale. Only one disk is bad at a time.
+// replica moves to a new machine and back. In three more, the former engine runs on. With tenants=1 a seat gets a new tenant, and
+// every venue file but the new tenant's is stale. With namesakes=1 it gets another engine of the same tenancy. With
+// overrides=1 an operator leaves it out, and with wrong=1 also calls a running keeper stopped. Only one disk is bad at a time.
 //
 // Checked in every state: no two final journals differ, and of any two replicas that may pair, one has every ack.
-// Left to the simulator: unsynced writes, proposals, checkpoints, run numbers, overrides, and that healing ends.
+// Left to the simulator: unsynced writes, proposals, checkpoints, run numbers, elections under an override, and that healing ends.
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
@@ -24,23 +26,24 @@ using namespace std;
 typedef uint8_t u8;
 
 map<string, int> bounds = {{"faults", 1}, {"pledges", 1}, {"late", 0},  {"entries", 1}, {"epochs", 1},
-                           {"soft", 1},   {"firm", 0},    {"moves", 0}, {"tenants", 0}};
-int FAULTS, PLEDGES, LATE, ENTRIES, EPOCHS, SOFT, FIRM, MOVES, TENANTS;
+                           {"moves", 0},  {"tenants", 0}, {"namesakes", 0}, {"overrides", 0}, {"wrong", 0}, {"heeds", 0},
+                           {"roams", 0},  {"pledged", 0}};
+int FAULTS, PLEDGES, LATE, ENTRIES, EPOCHS, MOVES, TENANTS, NAMESAKES, OVERRIDES, WRONG, HEEDS, ROAMS, PLEDGED;
 
 enum Rule { NONE, SHUN, CHECK_JOURNAL, CHECK_PROMISE, SEAL, IN_WITNESS, INHERIT, OWED, RECOUNT, HOLDER_CONFIRMS,
-            GIVER_RUNS, SAME_TENANT, KEEPER_KNOWS };
+            SAME_KEEPER, HEIR, SAME_TENANT, RECALL, SAME_RECALLED, OUTRUN };
 const vector<string> RULES = {"", "shun", "check-journal", "check-promise", "seal", "in-witness", "inherit", "owed",
-                              "recount", "holder-confirms", "giver-runs", "same-tenant", "keeper-knows"};
+                              "recount", "holder-confirms", "same-keeper", "heir", "same-tenant", "recall",
+                              "same-recalled", "outrun"};
 Rule removed = NONE;
 bool rule(Rule r) { return removed != r; }
 
 enum Role { BACKUP, CANDIDATE, PRIMARY };
-enum Ruling { NO_KEEPER, OPEN, BROKEN, SEALED, KEEPER_GONE };
 enum Other { NO_OTHER, LEFT_MACHINE, FORMER_TENANT, USED };
 const int OTHER = 3;
 
 struct Node {
-    u8 promised, tip, knowsOfTenant;                   // the disk
+    u8 promised, tip, knowsOfTenant, out, outHolder;   // the disk
     u8 life, peerLife[3], pledge, holder;              // the witness
     u8 sound, claimed, role, holds[3];                 // the process
     u8 isGiver, ending, tipThen, promisedThen;         //   while it is bound
@@ -55,7 +58,8 @@ struct State {
     Node node[4];
     Message late;
     u8 parent[8], epochOf[8], entries; // journals form a tree, so one is named by its last entry; 0 is empty
-    u8 ruling[8], keeperKnows[3], lives, acked, faults, pledges, other, otherSeat, failed;
+    u8 barred[4], heir[4], hasMoved[4];  // by pledge: whether its keeper seals it no more, and for which life it last did
+    u8 lives, acked, faults, pledges, other, otherSeat, isNamesake, keepersKnow, failed;
 };
 
 bool tracing;
@@ -91,15 +95,20 @@ void forgetVote(Node &n, int peer) {
 void newLife(State &s, Node &n) { n.life = ++s.lives, n.claimed = 0, memset(n.peerLife, 0, 3), setFree(n); }
 
 bool shuns(const Node &n, int peer) { return n.pledge && n.holder != peer && rule(SHUN) && (!n.claimed || rule(HOLDER_CONFIRMS)); }
-bool fences(const State &s, int n, int peer) { return peer == OTHER && s.node[n].knowsOfTenant; }
+bool fences(const State &s, int n, int peer) { return peer == OTHER && s.node[n].knowsOfTenant && !s.isNamesake; }
+// A former engine stops at the first word from a peer that knows of its successor.
+bool heedsSuccessor(const State &s) { return !s.isNamesake || rule(OUTRUN); }
+bool awaitsRecall(const State &s, const Node &n, int from) {
+    return n.out && n.outHolder == seat(s, from) && s.node[from].badDisk && rule(RECALL);
+}
 bool isOwed(const Node &n) { return rule(OWED) && (n.owed[0] || n.owed[1] || n.owed[2]); }
-bool stands(const State &s, const Node &n, int pledge) { return pledge && (s.ruling[pledge] == NO_KEEPER || n.sealed == pledge || !rule(SEAL)); }
+bool stands(const Node &n, int pledge) { return pledge && (n.sealed == pledge || !rule(SEAL)); }
 bool isOfPledges(int kind) { return kind == OFFER || kind == END || kind == RELEASED; }
 
 void setBound(State &s, int i, int holder, int pledge) {
     Node &n = s.node[i];
     int away = third(seat(s, i), holder);
-    setFree(n), n.pledge = pledge, n.holder = holder;
+    setFree(n), n.pledge = n.out = pledge, n.holder = n.outHolder = holder;
     forgetVote(n, away);
     if (s.late.kind && s.late.to == i && seat(s, s.late.from) == away) s.late = {};
 }
@@ -110,7 +119,7 @@ Message message(const State &s, Kind kind, int from, int to) {
     Message m = {(u8)kind, (u8)from, (u8)to, 1, n.life, n.claimed, n.peerLife[peer], n.knowsOfTenant, n.promised, n.tip, n.sound, n.holds[peer]};
     if (kind == OFFER) m.pledge = n.pledge, m.epoch = n.promisedThen, m.tip = n.tipThen;
     if (kind == END) m.pledge = n.pledge && n.holder == peer ? n.pledge : n.owed[peer];
-    if (kind == VOTE && !n.sound) m.pledge = stands(s, n, n.owed[peer]) ? n.owed[peer] : 0;
+    if (kind == VOTE && !n.sound) m.pledge = stands(n, n.owed[peer]) ? n.owed[peer] : 0;
     return m;
 }
 
@@ -126,8 +135,10 @@ bool hear(State &s, const Message &m) {
     Node &n = s.node[m.to];
     int peer = seat(s, m.from);
     if (s.late.kind && s.late.to == m.to && seat(s, s.late.from) == peer) s.late = {};
-    if (fences(s, m.to, m.from) || (m.to == OTHER && m.knowsOfTenant)) return false;
-    if (m.knowsOfTenant && !n.knowsOfTenant) {
+    if (fences(s, m.to, m.from) || (m.to == OTHER && m.knowsOfTenant && heedsSuccessor(s))) return false;
+    if (awaitsRecall(s, n, m.from)) return false;
+    if (m.knowsOfTenant && s.isNamesake) n.knowsOfTenant = m.to != OTHER;
+    else if (m.knowsOfTenant && !n.knowsOfTenant) {
         n.knowsOfTenant = 1, n.answered &= ~(1 << s.otherSeat), forgetVote(n, s.otherSeat);
         if (rule(SAME_TENANT)) n.holds[s.otherSeat] = 0;
     }
@@ -171,7 +182,7 @@ Message deliver(State &s, const Message &m) {
         if (m.epoch < n.promised) return {};
         promise(n, m.epoch);
         if (!has(s, n.tip, m.tip) || s.epochOf[n.tip] != m.epoch) n.tip = m.tip;
-        if (!n.sound && !n.claimed && isEcho && stands(s, n, m.pledge)) {
+        if (!n.sound && !n.claimed && isEcho && stands(n, m.pledge)) {
             recovered(n), SAY(", " + name(s, m.to) + " has caught up by its pledge");
             if (rule(INHERIT)) setBound(s, m.to, peer, m.pledge), n.ending = 1;
         } else if (!n.sound && isEcho && n.answered == both && !isOwed(n)) recovered(n), SAY(", " + name(s, m.to) + " has caught up");
@@ -231,8 +242,29 @@ void endProcess(State &s, int i) {
 void reboot(State &s, int i) { s.node[i].sound = s.node[i].claimed = 0, endProcess(s, i); }
 void spoil(State &s, int i, int tip) {
     Node &n = s.node[i];
-    reboot(s, i), n.tip = tip, n.promised = s.epochOf[tip], n.badDisk = 1;
+    reboot(s, i), n.tip = tip, n.promised = s.epochOf[tip], n.badDisk = 1, n.out = n.outHolder = 0;
     n.knowsOfTenant = s.other == FORMER_TENANT && s.otherSeat == i;
+}
+
+void giveSeatAway(State &s, int i) {
+    s.node[OTHER] = s.node[i], s.other = FORMER_TENANT, s.otherSeat = i;
+    if (s.late.kind && s.late.to == i) s.late.to = OTHER;
+    if (s.late.kind && s.late.from == i) s.late.from = OTHER;
+    spoil(s, i, 0);
+}
+
+// In one step the two go on from the better journal, and an empty folder in the third seat catches up.
+void leaveOut(State &s, int i) {
+    Node &one = s.node[(i + 1) % 3], &two = s.node[(i + 2) % 3];
+    giveSeatAway(s, i), s.late = {};
+    one.promised = 9 + (i + 1) % 3, one.tip = beats(s, two.tip, one.tip) ? two.tip : one.tip;
+    append(s, one), makeFinal(s, one.tip);
+    for (int each = 0; each < 3; each++) {
+        Node &n = s.node[each];
+        newLife(s, n), standDown(n), recovered(n), memset(n.holds, 0, 3);
+        n.promised = one.promised, n.tip = one.tip, n.knowsOfTenant = 1;
+    }
+    for (int each = 0; each < 9; each++) s.node[each / 3].peerLife[each % 3] = s.node[each % 3].life;
 }
 
 void strike(const State &s, const Next &next) {
@@ -244,7 +276,8 @@ void strike(const State &s, const Next &next) {
         };
         if (s.node[i].sound) fault("'s process restarts", [&](State &t) { endProcess(t, i); });
         fault(" reboots", [&](State &t) { reboot(t, i); });
-        if (s.node[(i + 1) % 3].badDisk || s.node[(i + 2) % 3].badDisk) continue;
+        const Node &one = s.node[(i + 1) % 3], &two = s.node[(i + 2) % 3];
+        if (one.badDisk || two.badDisk) continue;
         for (int tip = 0; tip <= s.entries; tip++)
             if (s.epochOf[tip] <= s.node[i].promised)
                 fault(tracing ? " reboots on a disk that ends at entry " + to_string(tip) : "", [&](State &t) { spoil(t, i, tip); });
@@ -256,13 +289,11 @@ void strike(const State &s, const Next &next) {
             fault(" moves back, to its old disk and witness", [&](State &t) {
                 endProcess(t, i), t.node[i] = t.node[OTHER], t.node[i].badDisk = 1, t.node[OTHER] = {}, t.other = USED;
             });
-        if (TENANTS && !s.other)
-            fault(" gets a new tenant, and the former runs on", [&](State &t) {
-                t.node[OTHER] = t.node[i], t.other = FORMER_TENANT, t.otherSeat = i;
-                if (t.late.kind && t.late.to == i) t.late.to = OTHER;
-                if (t.late.kind && t.late.from == i) t.late.from = OTHER;
-                spoil(t, i, 0);
-            });
+        if (TENANTS && !s.other) fault(" gets a new tenant, and the former runs on", [&](State &t) { giveSeatAway(t, i); });
+        if (NAMESAKES && !s.other)
+            fault(" starts on an empty machine, and runs on", [&](State &t) { t.isNamesake = 1, giveSeatAway(t, i); });
+        if (OVERRIDES && !s.other && s.entries <= ENTRIES && ((!one.out && !two.out) || WRONG || !rule(RECALL)))
+            fault(" is left out, and runs on", [&](State &t) { leaveOut(t, i); });
     }
 }
 
@@ -278,33 +309,40 @@ void successors(const State &s, const Next &next) {
         arrive(t, s.late, next), story.resize(told);
     }
     for (int id = 1; id <= s.pledges; id++)
-        if (s.ruling[id] != NO_KEEPER && s.ruling[id] != KEEPER_GONE) step(-1, " restarts", [&](State &t, Node &) { t.ruling[id] = KEEPER_GONE; });
+        if (!s.barred[id]) {
+            step(-1, " restarts or stalls", [&](State &t, Node &) { t.barred[id] = 1; });
+            if (ROAMS) step(-1, " starts on another machine, and runs on", [&](State &t, Node &) { t.hasMoved[id] = 1; });
+        }
+    // The mend that was tried for a wrong word. A keeper that is cut off from every site takes no such step.
+    if (HEEDS && s.other == FORMER_TENANT) step(-1, " hears of the new era from another site", [](State &t, Node &) { t.keepersKnow = 1; });
     for (int i = 0; i < running(s); i++) {
         const Node &n = s.node[i];
-        int self = seat(s, i), epoch = n.promised + 1, ruling = s.ruling[n.pledge];
+        int self = seat(s, i), epoch = n.promised + 1;
         while (epoch % 3 != self) epoch++;
         if (epoch <= 3 + EPOCHS && s.entries <= ENTRIES && !n.claimed)
             step(i, " stands", [&](State &, Node &c) { promise(c, epoch), c.role = CANDIDATE, c.best = c.tip; });
         if (n.role == PRIMARY && s.entries <= ENTRIES) step(i, " appends an entry", append);
         if (n.claimed) step(i, " gives up its claim", newLife);
         if (n.pledge && n.sound && !n.ending) step(i, " wants its pledge ended", [](State &, Node &g) { g.ending = 1; });
-        if (n.pledge && (n.ending || n.claimed) && (ruling == OPEN || ruling == BROKEN))
-            step(i, " has its pledge broken", [](State &t, Node &g) { t.ruling[g.pledge] = BROKEN, setFree(g); });
-        if (n.pledge && ruling == KEEPER_GONE && (rule(GIVER_RUNS) ? n.ending && n.isGiver : true))
-            step(i, " hears its keeper's successor", [](State &, Node &g) { setFree(g); });
+        bool mayBreak = !s.heir[n.pledge] || s.heir[n.pledge] == n.life || !rule(HEIR);
+        if (n.pledge && (n.ending || n.claimed) && mayBreak)
+            step(i, " has its pledge broken", [](State &t, Node &g) { t.barred[g.pledge] = 1, setFree(g); });
+        if (n.ending && n.isGiver && s.hasMoved[n.pledge] && !rule(SAME_KEEPER))
+            step(i, " takes its keeper's namesake for its end", [](State &, Node &g) { setFree(g); });
+        if (n.out) step(i, " recalls its pledge", [](State &t, Node &g) { t.barred[g.out] = 1, g.out = g.outHolder = 0; });
+        if (n.out && s.hasMoved[n.out] && !rule(SAME_RECALLED))
+            step(i, " has its keeper's namesake answer a recall", [](State &, Node &g) { g.out = g.outHolder = 0; });
         for (int to = 0; to < running(s); to++) {
             int peer = seat(s, to), owed = n.owed[peer];
             if (peer == self) continue;
             bool isBound = n.pledge && n.holder == peer;
-            bool isOutdated = s.keeperKnows[self] && !n.knowsOfTenant && rule(KEEPER_KNOWS);
-            if (owed && !isOutdated && (s.ruling[owed] == OPEN || s.ruling[owed] == SEALED))
-                step(i, " has a pledge sealed", [&](State &t, Node &r) { t.ruling[owed] = SEALED, r.sealed = owed; });
-            for (int firm = !SOFT; firm <= FIRM; firm++)
-                if (to != OTHER && n.sound && s.pledges < PLEDGES && (!n.pledge || (firm && isBound)))
-                    step(i, firm ? " pledges firmly" : " pledges softly", [&](State &t, Node &g) {
-                        setBound(t, i, peer, ++t.pledges), t.ruling[t.pledges] = firm ? NO_KEEPER : OPEN;
-                        g.isGiver = 1, g.tipThen = g.tip, g.promisedThen = g.promised, SAY(" to " + name(s, to));
-                    });
+            if (owed && !s.barred[owed] && !n.sealed && !(s.keepersKnow && !n.knowsOfTenant))
+                step(i, " has a pledge sealed", [&](State &t, Node &r) { t.heir[owed] = r.life, r.sealed = owed; });
+            if (to != OTHER && n.sound && s.pledges < PLEDGES && !n.pledge)
+                step(i, " pledges", [&](State &t, Node &g) {
+                    setBound(t, i, peer, ++t.pledges);
+                    g.isGiver = 1, g.tipThen = g.tip, g.promisedThen = g.promised, SAY(" to " + name(s, to));
+                });
             if (isBound && n.isGiver && !n.ending) post(s, message(s, OFFER, i, to), next);
             if ((isBound && n.ending) || owed) post(s, message(s, END, i, to), next);
             if (!n.sound) post(s, message(s, HELLO, i, to), next);
@@ -320,7 +358,7 @@ void check(State &s) {
     for (int a = 0; a < running(s); a++)
         for (int b = 0; b < a; b++) {
             const Node &one = s.node[a], &two = s.node[b];
-            bool apart = seat(s, a) == b || shuns(one, b) || shuns(two, seat(s, a)) || fences(s, b, a);
+            bool apart = seat(s, a) == b || shuns(one, b) || shuns(two, seat(s, a)) || (a == OTHER && two.knowsOfTenant && heedsSuccessor(s));
             if (one.sound && two.sound && !apart && !has(s, one.tip, s.acked) && !has(s, two.tip, s.acked))
                 fail(s, "two replicas that may pair both lack an ack");
         }
@@ -328,8 +366,8 @@ void check(State &s) {
 
 // Forgets what can no longer matter. States are told apart by this hash of the rest.
 uint64_t hashOf(State &s) {
-    for (int i = 0; i < 3; i++) s.keeperKnows[i] |= s.node[i].knowsOfTenant;
     for (Node &n : s.node) {
+        if (n.sound && !n.pledge) n.out = n.outHolder = 0;
         if (n.role == CANDIDATE && s.entries > ENTRIES) standDown(n);
         for (int peer = 0; peer < 3; peer++) n.heard[peer] *= n.voters >> peer & 1;
     }
@@ -368,6 +406,7 @@ State first() { // North leads epoch 3, and all have its start record.
         n.promised = 3, n.tip = n.sound = n.life = 1, memset(n.peerLife, 1, 3);
     }
     s.node[0].role = PRIMARY;
+    if (PLEDGED) setBound(s, 1, 0, s.pledges = s.node[0].holds[1] = 1), s.node[1].isGiver = s.node[1].tipThen = 1, s.node[1].promisedThen = 3;
     return s;
 }
 
@@ -422,7 +461,9 @@ int main(int count, char **words) {
         printf("%s ", words[i]);
     }
     FAULTS = bounds["faults"], PLEDGES = bounds["pledges"], LATE = bounds["late"], ENTRIES = bounds["entries"];
-    EPOCHS = bounds["epochs"], SOFT = bounds["soft"], FIRM = bounds["firm"], MOVES = bounds["moves"], TENANTS = bounds["tenants"];
-    if (ENTRIES > 6 || PLEDGES > 7) return fprintf(stderr, "at most entries=6 and pledges=7\n"), 2;
+    EPOCHS = bounds["epochs"], MOVES = bounds["moves"], TENANTS = bounds["tenants"], NAMESAKES = bounds["namesakes"];
+    OVERRIDES = bounds["overrides"], WRONG = bounds["wrong"], HEEDS = bounds["heeds"], ROAMS = bounds["roams"];
+    PLEDGED = bounds["pledged"];
+    if (ENTRIES > 6 || PLEDGES > 3) return fprintf(stderr, "at most entries=6 and pledges=3\n"), 2;
     return search();
 }
