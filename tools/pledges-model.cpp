@@ -31,10 +31,10 @@ map<string, int> bounds = {{"faults", 1}, {"pledges", 1}, {"late", 0},  {"entrie
 int FAULTS, PLEDGES, LATE, ENTRIES, EPOCHS, MOVES, TENANTS, NAMESAKES, OVERRIDES, WRONG, HEEDS, ROAMS, PLEDGED;
 
 enum Rule { NONE, SHUN, CHECK_JOURNAL, CHECK_PROMISE, SEAL, IN_WITNESS, INHERIT, OWED, RECOUNT, HOLDER_CONFIRMS,
-            SAME_KEEPER, HEIR, SAME_TENANT, RECALL, SAME_RECALLED, OUTRUN };
+            SAME_KEEPER, HEIR, SAME_TENANT, RECALL, SAME_RECALLED, OUTRUN, BOUND_BREAK, SUPERSEDED };
 const vector<string> RULES = {"", "shun", "check-journal", "check-promise", "seal", "in-witness", "inherit", "owed",
                               "recount", "holder-confirms", "same-keeper", "heir", "same-tenant", "recall",
-                              "same-recalled", "outrun"};
+                              "same-recalled", "outrun", "bound-break", "superseded"};
 Rule removed = NONE;
 bool rule(Rule r) { return removed != r; }
 
@@ -137,8 +137,10 @@ bool hear(State &s, const Message &m) {
     if (s.late.kind && s.late.to == m.to && seat(s, s.late.from) == peer) s.late = {};
     if (fences(s, m.to, m.from) || (m.to == OTHER && m.knowsOfTenant && heedsSuccessor(s))) return false;
     if (awaitsRecall(s, n, m.from)) return false;
-    if (m.knowsOfTenant && s.isNamesake) n.knowsOfTenant = m.to != OTHER;
-    else if (m.knowsOfTenant && !n.knowsOfTenant) {
+    if (m.knowsOfTenant && s.isNamesake) {
+        if (!n.knowsOfTenant && rule(SUPERSEDED)) n.answered &= ~(1 << s.otherSeat);
+        n.knowsOfTenant = m.to != OTHER;
+    } else if (m.knowsOfTenant && !n.knowsOfTenant) {
         n.knowsOfTenant = 1, n.answered &= ~(1 << s.otherSeat), forgetVote(n, s.otherSeat);
         if (rule(SAME_TENANT)) n.holds[s.otherSeat] = 0;
     }
@@ -154,7 +156,7 @@ Message deliver(State &s, const Message &m) {
     if (!hear(s, m)) return {};
     Node &n = s.node[m.to];
     int peer = seat(s, m.from), both = 7 & ~(1 << seat(s, m.to));
-    bool isEcho = m.lifeHeard == n.life;
+    bool isEcho = m.lifeHeard == n.life, isSuperseded = m.from == OTHER && n.knowsOfTenant && rule(SUPERSEDED);
     if (!n.sound && !n.claimed && isEcho && (m.kind == ANSWER || m.kind == APPEND || m.kind == VOTE)) n.owed[peer] = m.pledge;
     if (m.kind == VOTE && !m.sound) n.owed[peer] = 0;
     switch (m.kind) {
@@ -162,7 +164,7 @@ Message deliver(State &s, const Message &m) {
     case ANSWER:
         if (n.claimed && isEcho) recovered(n), n.ending = n.pledge != 0, SAY(", which goes on by its witness");
         else if (n.claimed) newLife(s, n);
-        else if (!n.sound && isEcho) n.answered |= 1 << peer, promise(n, m.epoch);
+        else if (!n.sound && isEcho && !isSuperseded) n.answered |= 1 << peer, promise(n, m.epoch);
         return {};
     case ASK:
         if (m.epoch <= n.promised || n.claimed) return {};
@@ -192,7 +194,7 @@ Message deliver(State &s, const Message &m) {
         if (n.role == PRIMARY && n.promised == m.epoch && m.sound) makeFinal(s, m.tip);
         return {};
     case OFFER:
-        if (n.sound && !shuns(n, peer) && (n.promised >= m.epoch || !rule(CHECK_PROMISE)) && (!beats(s, m.tip, n.tip) || !rule(CHECK_JOURNAL)))
+        if (n.sound && !isSuperseded && !shuns(n, peer) && (n.promised >= m.epoch || !rule(CHECK_PROMISE)) && (!beats(s, m.tip, n.tip) || !rule(CHECK_JOURNAL)))
             n.holds[peer] = m.pledge, n.peerLife[peer] = m.life, SAY(", which holds it");
         return {};
     case END: {
@@ -329,7 +331,7 @@ void successors(const State &s, const Next &next) {
             step(i, " has its pledge broken", [](State &t, Node &g) { t.barred[g.pledge] = 1, setFree(g); });
         if (n.ending && n.isGiver && s.hasMoved[n.pledge] && !rule(SAME_KEEPER))
             step(i, " takes its keeper's namesake for its end", [](State &, Node &g) { setFree(g); });
-        if (n.out) step(i, " recalls its pledge", [](State &t, Node &g) { t.barred[g.out] = 1, g.out = g.outHolder = 0; });
+        if (n.out && (!n.pledge || !rule(BOUND_BREAK))) step(i, " recalls its pledge", [](State &t, Node &g) { t.barred[g.out] = 1, g.out = g.outHolder = 0; });
         if (n.out && s.hasMoved[n.out] && !rule(SAME_RECALLED))
             step(i, " has its keeper's namesake answer a recall", [](State &, Node &g) { g.out = g.outHolder = 0; });
         for (int to = 0; to < running(s); to++) {

@@ -44,6 +44,8 @@ final class Peer {
     int level = FeatureLevel.OLDEST_PEER;
     /** See {@link Runs}. */
     boolean isOnFormerFolder;
+    /** It has yet to hear that another engine has run in its seat, and doesn't know what that one promised. */
+    boolean isSuperseded;
     /** The highest offset that it has called final, kept while it is away so that the journal waits for it. */
     long lastKnownFinal;
     /** When it last confirmed the epoch that this replica leads. */
@@ -97,6 +99,7 @@ final class Peer {
         isAmendable = false;
         level = FeatureLevel.OLDEST_PEER;
         isOnFormerFolder = false;
+        isSuperseded = false;
         sentUpTo = 0;
         parcelsArrived = 0;
         parcelsTaken = 0;

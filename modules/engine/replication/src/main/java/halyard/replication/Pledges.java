@@ -166,7 +166,10 @@ public final class Pledges {
     /** Returns whether the status may be read. */
     boolean admitsStatus(Peer peer, StatusDecoder status, long nowNs) {
         PledgeLine line = lineTo(peer);
-        line.awaitsRecall = mayBeHoldersSuccessor(line, status) && !recall.carryOutFor(peer.site, nowNs);
+        // A bound one has its pledge broken instead, which the keeper refuses if a namesake has healed by it.
+        boolean awaitsBreak = state != State.FREE && !recall.stored().isNone();
+        line.awaitsRecall =
+                mayBeHoldersSuccessor(line, status) && (awaitsBreak || !recall.carryOutFor(peer.site, nowNs));
         if (line.awaitsRecall) {
             return false;
         }
@@ -348,7 +351,7 @@ public final class Pledges {
         var offered = new Anchor(line.said.journalEnd(), 0, line.said.lastEpoch());
         Anchor tip = self.journal.tip();
         boolean hasEntries = !offered.beats(tip.epoch(), tip.offset());
-        return isCurrent && hasPromises && hasEntries && self.isSound();
+        return isCurrent && !line.peer.isSuperseded && hasPromises && hasEntries && self.isSound();
     }
 
     private void considerGiving(long nowNs) {
@@ -399,7 +402,7 @@ public final class Pledges {
 
     private void reviewOffer(long nowNs) {
         // With its holder lost it can heal nothing, and its keeper might be lost next.
-        boolean isUseless = holder.isLost(nowNs) || self.waived != Standing.NO_SITE;
+        boolean isUseless = holder.isLost(nowNs) || holder.awaitsRecall || self.waived != Standing.NO_SITE;
         boolean isThirdBack = otherThan(holder).isPresent(nowNs) || holder.peer.said.hearsThirdRaw() != 0;
         if (isUseless || isThirdBack || !keepers.isAlive(keeper, nowNs)) {
             state = State.ENDING;

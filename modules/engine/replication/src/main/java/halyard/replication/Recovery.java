@@ -85,6 +85,6 @@ final class Recovery {
     }
 
     private boolean isFresh(Peer peer) {
-        return self.life.isKnownTo(peer);
+        return self.life.isKnownTo(peer) && !peer.isSuperseded;
     }
 }

@@ -100,7 +100,9 @@ final class Runs {
 
     /** An election must not count on a former folder while the news is still on its way there. */
     private void judge(Peer peer) {
-        peer.isOnFormerFolder = peer.heard && !peer.isSound() && peer.said.run() < latestOf(peer.site);
+        boolean isOutrun = peer.heard && peer.said.run() < latestOf(peer.site);
+        peer.isOnFormerFolder = isOutrun && !peer.isSound();
+        peer.isSuperseded = isOutrun && peer.isSound();
     }
 
     private int latestOf(Site whose) {

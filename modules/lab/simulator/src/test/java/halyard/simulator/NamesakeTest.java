@@ -11,6 +11,7 @@ import halyard.venue.Venue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process is cut off and runs on, and another takes its name. That proves nothing of the first. */
 final class NamesakeTest extends PledgeScenario {
@@ -82,8 +83,9 @@ final class NamesakeTest extends PledgeScenario {
         north.losePower();
     }
 
-    @Test
-    void aGiverWhoseNamesakeHasHealedStaysBound() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGiverWhoseNamesakeHasHealedStaysBound(boolean isHolderEmptied) {
         isolate(south);
         awaitPledges(north, west);
         west.loop().pause();
@@ -91,7 +93,16 @@ final class NamesakeTest extends PledgeScenario {
         awaitRecovery(venue.replica(Site.WEST, 0));
         trade(north, 3);
         venue.replica(Site.WEST, 0).losePower();
-        leaveOnly(south, west);
+        world.runFor(2 * SECOND); // What South was to hear is lost with its links.
+        network.resetLinksOf(west.loop());
+        if (isHolderEmptied) {
+            north.tamper(FakeDisk::wipe);
+            north.engine.giveFile(west.engine.file());
+            north.startIfDown();
+            network.heal();
+        } else {
+            leaveOnly(south, west);
+        }
 
         restartKeeperOf(west);
         Seats.redirect(keeper.loop(), west.engine.file());
@@ -101,6 +112,7 @@ final class NamesakeTest extends PledgeScenario {
         assertHalted(south);
         west.losePower();
         Seats.redirect(south.loop(), venue.venue);
+        north.engine.giveFile(venue.venue);
     }
 
     @Test
