@@ -28,6 +28,12 @@ abstract class MarketScenario extends PlainScenario {
     }
 
     final void changeDirectory(DirectoryChange.Edit edit) {
+        command(nextChange(edit));
+        run(1000);
+    }
+
+    /** Every replica must be serving. */
+    final DirectoryChange nextChange(DirectoryChange.Edit edit) {
         var directory = new Directory();
         HistoryReader.read(venue, 0, event -> {
             if (event.kind == EventKind.CONTROL && event.control instanceof DirectoryChange change) {
@@ -35,8 +41,7 @@ abstract class MarketScenario extends PlainScenario {
             }
         });
         directory.append(edit);
-        command(directory.changesAfter(directory.number() - 1).get(0));
-        run(1000);
+        return directory.changesAfter(directory.number() - 1).get(0);
     }
 
     final List<Control> trades() {

@@ -12,6 +12,7 @@ final class TextCaller implements LinkHandler {
     final StringBuilder heard = new StringBuilder();
 
     private final Link link;
+    String key = SimulatedVenue.KEY;
     int nextFixNumber = 1;
     String fixTarget = "HALYARD";
 
@@ -31,7 +32,7 @@ final class TextCaller implements LinkHandler {
     }
 
     void get(String target) {
-        write("GET " + target + " HTTP/1.1\r\nAuthorization: Bearer " + SimulatedVenue.KEY + "\r\n\r\n");
+        write("GET " + target + " HTTP/1.1\r\nAuthorization: Bearer " + key + "\r\n\r\n");
     }
 
     void post(String path, String fields) {
@@ -40,8 +41,8 @@ final class TextCaller implements LinkHandler {
 
     void postTo(String path, String fields) {
         String body = objectOf(fields);
-        write("POST " + path + " HTTP/1.1\r\nAuthorization: Bearer " + SimulatedVenue.KEY + "\r\nContent-Length: "
-                + body.length() + "\r\n\r\n" + body);
+        write("POST " + path + " HTTP/1.1\r\nAuthorization: Bearer " + key + "\r\nContent-Length: " + body.length()
+                + "\r\n\r\n" + body);
     }
 
     void becomeWebSocket() {

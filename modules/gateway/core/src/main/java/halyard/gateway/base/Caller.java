@@ -130,6 +130,14 @@ public abstract class Caller {
         }
     }
 
+    /** Whether a request may have come with a key that has ended, or names an account that the firm has lost. It is never sent. */
+    public abstract boolean disowns(int account);
+
+    /** The same for a request that names no account. */
+    public boolean disownsAll() {
+        return disowns(0);
+    }
+
     /** Ends the session without a word to its client. */
     public abstract void close();
 

@@ -19,7 +19,7 @@ public record Login(Firm firm, String keyDigest, KeyRole role, boolean isAtFeedN
         this(firm, keyDigest, role, false);
     }
 
-    /** For a session that requests with any of the firm's keys share. The adapter checks the key and role of each. */
+    /** For a session that requests with any of the firm's keys share. The adapter checks each key, and tells {@link SessionAccess}. */
     public Login forAnyKey() {
         return new Login(firm, "", KeyRole.TRADING);
     }

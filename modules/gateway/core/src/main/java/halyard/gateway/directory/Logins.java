@@ -26,7 +26,6 @@ public final class Logins {
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final AtomicInteger version = new AtomicInteger();
-    private final Map<Integer, Integer> lostKeysByFirm = new ConcurrentHashMap<>();
 
     public final KeyLease lease = new KeyLease();
     private volatile Keys keys = new Keys(0, 0, Map.of(), Map.of());
@@ -118,17 +117,13 @@ public final class Logins {
                 .collect(Collectors.toMap(Login::keyDigest, login -> login));
         Map<Integer, List<Login>> byFirm = byDigest.values().stream()
                 .collect(Collectors.groupingBy(login -> login.firm().id()));
-        List<Login> before = traders();
         keys = new Keys(resumes, copy.number(), byDigest, byFirm);
-        countLossesAmong(before);
         announce();
     }
 
     synchronized void revoke(Collection<Revocation> more) {
         if (!revocations.containsAll(more)) {
-            List<Login> before = traders();
             revocations.addAll(more);
-            countLossesAmong(before);
             announce();
         }
     }
@@ -144,26 +139,6 @@ public final class Logins {
 
     public boolean isOfFeedNode() {
         return isOfFeedNode;
-    }
-
-    /** How often one of the firm's keys has stopped opening it for trading. */
-    int keysLostBy(int firm) {
-        return lostKeysByFirm.getOrDefault(firm, 0);
-    }
-
-    private List<Login> traders() {
-        return keys.byDigest.values().stream().filter(this::trades).toList();
-    }
-
-    private void countLossesAmong(List<Login> before) {
-        before.stream()
-                .filter(login -> !trades(login))
-                .forEach(login -> lostKeysByFirm.merge(login.firm().id(), 1, Integer::sum));
-    }
-
-    private boolean trades(Login earlier) {
-        Login now = withDigest(earlier.keyDigest());
-        return now != null && now.role().trades();
     }
 
     private @Nullable Login withDigest(String digest) {

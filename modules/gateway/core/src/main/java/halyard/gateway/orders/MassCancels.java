@@ -205,7 +205,8 @@ final class MassCancels {
     }
 
     private boolean isDisowned(Part part) {
-        return !part.started && part.sender().disowns(shard, part.turn);
+        var cancel = part.call.cancel;
+        return !part.started && part.sender().disowns(cancel.scope().targetsAnAccount() ? cancel.target() : 0);
     }
 
     private boolean endsNow(Part part) {

@@ -244,7 +244,7 @@ final class Router {
         if (isBehindUnsent(attempt)) {
             return false;
         }
-        if (attempt.owner().disowns(shard, attempt.turn)) {
+        if (attempt.owner().disowns(attempt.action.account)) {
             rejects.turnAway(attempt, RejectCause.OVERLOAD);
         } else if (primary.requests.credit(attempt.action.kind.isUrgent(), 1) > 0 && backlog.isClearFor(attempt)) {
             dispatch.send(attempt, primary, primary.epoch, nowNs);
@@ -310,7 +310,7 @@ final class Router {
             if (dispatch.hasRoom(primary)
                     && attempt.action.kind == ActionKind.CANCEL
                     && attempt.isSentBefore(epoch)
-                    && !attempt.owner().disowns(shard, attempt.turn)
+                    && !attempt.owner().disowns(attempt.action.account)
                     && attempt.owner().isOpen()) {
                 attempt.doubtfulEpoch = attempt.epoch;
                 dispatch.send(attempt, primary, primary.epoch);
@@ -326,7 +326,7 @@ final class Router {
                 || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
                         && attempt.owner().isOpen());
         backlog.remove(attempt);
-        if (attempt.owner().disowns(shard, attempt.turn)) {
+        if (attempt.owner().disowns(attempt.action.account)) {
             rejects.giveUp(attempt);
             return;
         }

@@ -82,9 +82,6 @@ public abstract class Sender extends Caller {
     /** Why it may not send such an action for now, or null. */
     protected abstract @Nullable RejectCause barTo(ActionKind kind);
 
-    /** Whether its request with that turn may have come with a key that has ended since. */
-    protected abstract boolean disowns(int shard, long turn);
-
     /** Whether the shard has heard of the last change to the firm's accounts. */
     protected abstract boolean hasAccountsKnownTo(ShardRules shard);
 

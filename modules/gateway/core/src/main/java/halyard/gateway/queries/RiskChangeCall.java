@@ -3,6 +3,7 @@ package halyard.gateway.queries;
 import halyard.gateway.uplink.Replicas;
 import halyard.orders.FirmRequest;
 import halyard.orders.FirmRequest.Verdict;
+import halyard.orders.RejectCause;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
@@ -77,7 +78,9 @@ public final class RiskChangeCall {
 
     /** If any shard has obeyed an earlier copy, the others must follow. */
     private void send() {
-        if (forecast.verdicts.contains(Verdict.NO_ROOM) && !forecast.verdicts.contains(Verdict.REPEATED)) {
+        if (asker.caller.disownsAll()) {
+            asker.reject(request, RejectCause.OVERLOAD, null);
+        } else if (forecast.verdicts.contains(Verdict.NO_ROOM) && !forecast.verdicts.contains(Verdict.REPEATED)) {
             asker.onAnswered();
             refuse(forecast.failed);
         } else {

@@ -50,6 +50,10 @@ final class NumberClaim {
 
     /** Returns whether it is over. */
     boolean work() {
+        if (caller.disownsAll()) { // A claim is sequenced too.
+            waiting.forEach(each -> caller.reject(each.request, shards[0].replicas.absenceCause(), null));
+            return true;
+        }
         if (owner.claim(ownText)) {
             if (ownText.equals(owner.owner())) {
                 caller.set(Caller.CLAIMING, false);

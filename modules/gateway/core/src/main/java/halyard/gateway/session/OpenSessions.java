@@ -73,8 +73,6 @@ final class OpenSessions {
                 session.end(EndCause.REVOKED, "the session's key was revoked");
             } else if (!now.equals(session.login)) {
                 session.end(EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
-            } else {
-                session.access.review(session::nextTurn);
             }
         });
     }

@@ -86,7 +86,7 @@ public final class Session extends Sender implements OwnRequests {
         Context context = core.context();
         int shardCount = core.shards().length;
 
-        access = new SessionAccess(core.directory().logins, login, shardCount);
+        access = new SessionAccess(core.directory().logins, login);
         permissions = new Permissions(core.directory(), core.names(), this, login);
         asker = new Asker(context, this, client);
         queries = new SessionQueries(context, core.queries(), asker, permissions);
@@ -284,8 +284,8 @@ public final class Session extends Sender implements OwnRequests {
     }
 
     @Override
-    protected boolean disowns(int shard, long turn) {
-        return access.disowns(shard, turn);
+    public boolean disowns(int account) {
+        return access.disowns(account);
     }
 
     @Override

@@ -48,9 +48,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each request to what answers it. */
 public final class Api {
-    /** Where an action's reports go unless it names a session. */
-    private static final int DEFAULT_SESSION = SessionKey.MAX_NUMBER;
-
     private static final String BEARER = "Bearer ";
     private static final int KEYLESS_PER_SECOND = 500;
     private static final int LIMIT_RETRY_MS = 100;
@@ -184,7 +181,7 @@ public final class Api {
     }
 
     private static int sessionOf(Fields fields) {
-        return (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
+        return (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, SharedSessions.DEFAULT_NUMBER);
     }
 
     private void callRisk(Exchange exchange, Risk.Call call, Login login) {

@@ -5,6 +5,7 @@ import halyard.gateway.base.EndCause;
 import halyard.gateway.base.FairBudget;
 import halyard.gateway.base.Meters;
 import halyard.gateway.directory.Login;
+import halyard.gateway.directory.SessionAccess;
 import halyard.gateway.orders.IdTexts;
 import halyard.gateway.queries.ViewPart;
 import halyard.gateway.session.GatewayCore;
@@ -33,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,7 @@ final class SharedSession extends QuietClient {
 
     private final FairBudget listBudget;
     private final Meters meters;
-    private final Runnable onGone;
+    private final Consumer<SharedSession> onGone;
     private final GatewayCore core;
     private final int key;
     private final Session session;
@@ -74,7 +76,13 @@ final class SharedSession extends QuietClient {
     private long lastRequest;
     private long usedNs;
 
-    SharedSession(FairBudget listBudget, Meters meters, Runnable onGone, GatewayCore core, Login login, int key) {
+    SharedSession(
+            FairBudget listBudget,
+            Meters meters,
+            Consumer<SharedSession> onGone,
+            GatewayCore core,
+            Login login,
+            int key) {
         this.listBudget = listBudget;
         this.meters = meters;
         this.onGone = onGone;
@@ -83,6 +91,10 @@ final class SharedSession extends QuietClient {
         quotes = new MassQuotes(core);
         receipts = new Receipt[core.shards.length + 1];
         session = core.open(login, SessionKey.number(key), List.of(), this);
+    }
+
+    SessionAccess access() {
+        return session.access;
     }
 
     void submit(Exchange exchange, Requests.Attempt attempt) {
@@ -242,13 +254,13 @@ final class SharedSession extends QuietClient {
         }
         if (waiters.isEmpty() && queries.isEmpty() && core.awakeNs() - usedNs > IDLE_LIMIT_NS) {
             session.close();
-            onGone.run();
+            onGone.accept(this);
         }
     }
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        onGone.run();
+        onGone.accept(this);
         quotes.onSessionEnded();
         List.copyOf(waiters.keySet()).forEach(this::onUnknown);
         Map.copyOf(queries).forEach((request, query) -> {

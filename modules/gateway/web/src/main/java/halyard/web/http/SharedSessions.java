@@ -13,6 +13,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** The sessions that HTTP requests are using, by firm and number. */
 final class SharedSessions {
+    /** Where an action's reports go unless it names a session. */
+    static final int DEFAULT_NUMBER = SessionKey.MAX_NUMBER;
+
     private static final int MAX_PER_FIRM = 1024;
     private static final int FULL_RETRY_MS = 1000;
 
@@ -29,25 +32,39 @@ final class SharedSessions {
         this.core = core;
     }
 
-    /** Opens the session if need be. If there is no room for it, the exchange is rejected. */
+    /**
+     * Opens the session if need be. If there is no room for it, the exchange is rejected. One that has lost a key sends nothing
+     * more, so another takes its place while it waits for its last answers.
+     */
     void use(Login login, int number, Exchange exchange, Consumer<SharedSession> request) {
         int firm = login.firm().id();
         int key = SessionKey.of(firm, number);
         SharedSession session = byKey.get(key);
-        if (session == null) {
+        if (session == null && isCounted(key)) {
             if (core.isFullFor(login) || countByFirm.get(firm) >= MAX_PER_FIRM) {
                 exchange.reject(RejectCause.OVERLOAD, FULL_RETRY_MS, null);
                 return;
             }
-            session = new SharedSession(listBudget, meters, () -> forget(key), core, login.forAnyKey(), key);
-            byKey.put(key, session);
             countByFirm.incrementAndGet(firm);
+        }
+        if (session == null || session.access().hasEnded()) {
+            session = new SharedSession(listBudget, meters, gone -> forget(key, gone), core, login.forAnyKey(), key);
+            byKey.put(key, session);
+        }
+        if (login.role().trades()) {
+            session.access().shareWith(login);
         }
         request.accept(session);
     }
 
-    private void forget(int key) {
-        byKey.remove(key);
-        countByFirm.decrementAndGet(SessionKey.firm(key));
+    /** There is always room for requests that name no session, since mass cancels and blocks are among them. */
+    private static boolean isCounted(int key) {
+        return SessionKey.number(key) != 0 && SessionKey.number(key) != DEFAULT_NUMBER;
+    }
+
+    private void forget(int key, SharedSession gone) {
+        if (byKey.remove(key, gone) && isCounted(key)) {
+            countByFirm.decrementAndGet(SessionKey.firm(key));
+        }
     }
 }
