@@ -24,7 +24,7 @@ final class HealingOutage {
     private static final long CATCH_UP_LIMIT_NS = 20 * SECOND;
     private static final long ACK_LIMIT_NS = 2 * SECOND;
     /** The site that returns may first need a checkpoint. */
-    private static final long SWAP_LIMIT_NS = 10 * SECOND;
+    private static final long RETURN_LIMIT_NS = 8 * SECOND;
 
     private final SimulatedVenue venue;
     private final RandomFaults faults;
@@ -112,8 +112,16 @@ final class HealingOutage {
             restartGatewaysIn(left);
         }
         venue.world.runFor(random.nextLong(1L << random.nextInt(16, 32)));
+        long[] lacked = venue.replicasIn(left).stream()
+                .mapToLong(replica -> replica.replica().journal().knownFinal())
+                .toArray();
         venue.world.network().heal();
-        acks.require("acks from " + away + " in place of " + lost, left, SWAP_LIMIT_NS);
+        venue.await(
+                away + "'s catching up from " + left,
+                RETURN_LIMIT_NS,
+                () -> venue.replicasIn(away).stream()
+                        .allMatch(replica -> replica.replica().journal().synced() >= lacked[replica.shard]));
+        acks.require("acks from " + away + " in place of " + lost, left, ACK_LIMIT_NS);
     }
 
     private void restartGatewaysIn(Site site) {

@@ -35,6 +35,7 @@ record CrashWithoutSite(Trial trial, ScenarioSize size) implements Scenario.Scri
                 trial.cluster.kill(engine);
                 trial.cluster.upWithout(size.site().toString(), START_LIMIT);
                 requireServiceFrom(crashed);
+                trial.ackStops.excuse(crashNs, load.elapsedNs());
                 long outNs = load.elapsedNs() - crashNs;
                 startSeconds.add((double) outNs / Trial.SECOND_NS);
                 crashes.sitOut(load, crashNs, (int) (outNs / Trial.SECOND_NS) + 1 + size.seconds());

@@ -18,6 +18,9 @@ final class LaggingStandby implements Scenario.Script {
     /** A little more than an entry takes on its way from West. */
     private static final int PACKED_BYTES = 24;
 
+    /** A dial, its handshake, the first statuses, the election and the first ack. */
+    private static final int ROUND_TRIPS = 5;
+
     private static final long LOOK_NS = Trial.SECOND_NS / 5;
 
     /** A stretch in which South fell behind, and by how many entries. */
@@ -47,6 +50,8 @@ final class LaggingStandby implements Scenario.Script {
         Handicap handicap =
                 size.lag().unmatched() ? new StalledMatcher(cluster, hot) : new BlockedReplica(cluster, hot);
         Outages kills = new Outages();
+        double limitMs = limitMs(size.lag().entries(), farBytesASecond());
+        trial.ackStops.allow(limitMs);
         trial.start();
         for (Site near : List.of(Site.NORTH, Site.SOUTH)) {
             cluster.link(near, Site.WEST).narrow(cluster.venue(), farBytesASecond());
@@ -90,10 +95,9 @@ final class LaggingStandby implements Scenario.Script {
                                 .p50())
                         .toArray()));
         card.show("without acks, median, ms", Scorecard.median(stopsMs));
-        card.requireAtMost("without acks, worst, ms", Scorecard.worst(stopsMs), limitMs());
+        card.requireAtMost("without acks, worst, ms", Scorecard.worst(stopsMs), limitMs);
         card.atMost("ack gap, median, ms", Scorecard.median(gaps), 1_000);
-        card.atMost("ack gap, worst, ms", Scorecard.worst(gaps), 2_000);
-        card.show("longest ack gap of the whole run, ms", report.longestAckGapMs());
+        card.requireAtMost("ack gap, worst, ms", Scorecard.worst(gaps), Math.max(AckStops.LIMIT_MS, limitMs));
         card.show("attempts in doubt, and resubmitted", (double) report.inDoubt());
     }
 
@@ -120,11 +124,16 @@ final class LaggingStandby implements Scenario.Script {
         return size.lag().farMbit() * 1_000_000L / Byte.SIZE;
     }
 
-    /** 0.8 s up to 2 million entries and 2 s at 10 million, or half a second over the time that the link needs. */
-    private double limitMs() {
-        long entries = size.lag().entries();
-        double crossingMs = 1000.0 * entries * PACKED_BYTES / farBytesASecond();
-        return Math.max(500 + 150 * Math.max(2, entries / 1e6), 500 + crossingMs);
+    /**
+     * 0.8 s up to 2 million entries and 2 s at 10 million, or half a second over the crossing. It passes 2 s only if the
+     * link's own time does.
+     */
+    static double limitMs(long entries, long bytesASecond) {
+        double crossingMs = 1000.0 * entries * PACKED_BYTES / bytesASecond;
+        if (crossingMs + ROUND_TRIPS * ClusterPlan.FAR_MS > AckStops.LIMIT_MS) {
+            return 500 + crossingMs;
+        }
+        return Math.min(AckStops.LIMIT_MS, 500 + Math.max(150 * Math.max(2, entries / 1e6), crossingMs));
     }
 
     static Profile hotInNorth(Trial trial, ScenarioSize size) {

@@ -38,7 +38,7 @@ record PartitionedPrimary(Trial trial, ScenarioSize size) implements Scenario.Sc
         double[] gaps = outages.ackGapsMs(report);
         card.noteEach("Ack gaps, isolated and paused in turn, ms", gaps);
         card.show("ack gap, median, ms", Scorecard.median(gaps));
-        card.atMost("ack gap, worst, ms", Scorecard.worst(gaps), 2_000);
+        card.requireAtMost("ack gap, worst, ms", Scorecard.worst(gaps), AckStops.LIMIT_MS);
         card.atMost("slowest reject, ms", report.rejectLatency().max(), 2_000);
         card.show(
                 "slowest ack in North, with retries, ms",

@@ -38,9 +38,11 @@ record RestartWithoutSite(Trial trial, ScenarioSize size) implements Scenario.Sc
                 PledgedRestart restart = PledgedRestart.values()[run % PledgedRestart.values().length];
                 Site giver = left.get(run % 2);
                 Site holder = left.get(1 - run % 2);
+                long struckNs = load.elapsedNs();
                 restart.strike(trial.cluster, giver, holder);
                 long downNs = trial.announce(load, "start " + giver + " after: " + restart);
                 healMs[run] = startAndTime(giver, holder);
+                trial.ackStops.excuse(struckNs, load.elapsedNs());
                 restarts.sitOut(load, downNs, (int) ((load.elapsedNs() - downNs) / Trial.SECOND_NS) + size.seconds());
             }
             load.say("start " + lost);

@@ -102,6 +102,7 @@ public enum Scenario {
         narrator.accept(Text.format("%s, for at most %,d s, in %s", title, allowed.toSeconds(), scratch.path()));
         return TimeLimit.within(allowed, () -> {
             chosen.play();
+            trial.ackStops.judge(trial.card);
             if (plot != null) {
                 Files.writeString(plot, trial.plot.toSvg(title));
             }

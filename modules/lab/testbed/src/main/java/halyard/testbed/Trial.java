@@ -47,6 +47,7 @@ final class Trial {
     final LocalCluster cluster;
     final Scorecard card = new Scorecard();
     final Plot plot = new Plot();
+    final AckStops ackStops = new AckStops();
 
     private final ScratchCluster scratch;
     private final Economy economy;
@@ -352,6 +353,7 @@ final class Trial {
         loads++;
         nextProgressNs = PROGRESS_NS;
         LoadReport report = load.send(() -> script.accept(load), progress -> watch(load, progress), problems);
+        ackStops.onLoadEnded(report);
         plot.append(report.timeline());
         return report;
     }
