@@ -111,6 +111,10 @@
     <field name="isHeartbeat" id="150" type="Bool" description="It is steady, and has nothing to say that can't wait for the receiver's next decision."/>
     <field name="warming" id="160" type="Bool" description="Its process is still warming up, so no shard comes home to it."/>
     <field name="diskStuck" id="180" type="Bool" sinceVersion="9" description="Its disk has finished no sync for seconds, so it counts as a lost site."/>
+    <field name="sentNs" id="170" type="int64" sinceVersion="9" description="On its own monotonic clock."/>
+    <field name="sentNsHeard" id="171" type="int64" sinceVersion="9" description="That of the receiver's last status on this link, or 0."/>
+    <field name="getsBacklog" id="172" type="Bool" sinceVersion="9" description="Bytes keep coming by the link, and the receiver's statuses wait behind them."/>
+    <field name="getsParcels" id="173" type="Bool" sinceVersion="9" description="Bytes keep coming by the lanes."/>
   </sbe:message>
   <sbe:message name="Advance" id="5" description="The last Status on this link still holds, but for these of its fields.">
     <field name="journalEnd" id="1" type="int64"/>

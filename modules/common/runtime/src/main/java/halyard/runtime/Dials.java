@@ -5,16 +5,20 @@ import java.util.function.Supplier;
 
 /**
  * The unanswered dials to one address. They overlap: TCP repeats a lost opening only after a second, and a dial that is
- * merely waiting its turn must keep its place.
+ * merely waiting its turn must keep its place. Now and then one lives longer, for a way so long or full that no handshake
+ * ends in the usual time.
  */
 public final class Dials {
-    private record Dial(Link link, long beganNs) {}
+    private static final int LONG_LIFE = 4;
+
+    private record Dial(Link link, long endNs) {}
 
     private final Supplier<Link> connect;
     private final long gapNs;
     private final long lifeNs;
     private final ArrayDeque<Dial> oldestFirst = new ArrayDeque<>();
     private long nextNs;
+    private long nextLongNs;
 
     public Dials(Supplier<Link> connect, long gapNs, long lifeNs) {
         this.connect = connect;
@@ -24,12 +28,19 @@ public final class Dials {
 
     /** Call it in each turn while a link is wanted. */
     public void work(long nowNs) {
-        if (!oldestFirst.isEmpty() && nowNs - oldestFirst.element().beganNs > lifeNs) {
-            oldestFirst.remove().link.close();
+        for (int left = oldestFirst.size(); left > 0; left--) {
+            Dial dial = oldestFirst.remove();
+            if (nowNs > dial.endNs) {
+                dial.link.close();
+            } else {
+                oldestFirst.add(dial);
+            }
         }
         if (nowNs >= nextNs) {
             nextNs = nowNs + gapNs;
-            oldestFirst.add(new Dial(connect.get(), nowNs));
+            boolean isLong = oldestFirst.isEmpty() || nowNs >= nextLongNs;
+            nextLongNs = isLong ? nowNs + lifeNs : nextLongNs;
+            oldestFirst.add(new Dial(connect.get(), nowNs + (isLong ? LONG_LIFE : 1) * lifeNs));
         }
     }
 

@@ -29,6 +29,14 @@ public interface Link {
         return Long.MAX_VALUE;
     }
 
+    /**
+     * When bytes last came by its connection, on the loop's clock, whether or not they ended a frame. On a slow network
+     * that is all that shows the other end to be there. Links that share a connection share this.
+     */
+    default long lastByteNs() {
+        return 0;
+    }
+
     /** Room for the next frame, from offset 0. Valid until {@link #commit} or any other call on this link. */
     MutableDirectBuffer claim(int maxLength);
 

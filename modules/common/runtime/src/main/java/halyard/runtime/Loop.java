@@ -37,6 +37,11 @@ public interface Loop {
     /** Starts to connect. The handler later hears {@code onOpen}, or just {@code onClosed}, or perhaps nothing. */
     Link connect(Address address, int maxFrameLength, LinkHandler handler);
 
+    /** The same, on a connection that no other link shares, so that what it carries holds no other up. */
+    default Link connectAlone(Address address, int maxFrameLength, LinkHandler handler) {
+        return connect(address, maxFrameLength, handler);
+    }
+
     /** A new helper thread for work that blocks. */
     Worker worker(String name);
 

@@ -45,6 +45,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private @Nullable DetachedChannel detached;
     private Set<Role> roles = Set.of();
     private String memberName = "";
+    private long lastByteNs;
     private boolean awaitsFlush;
     private boolean backlogWasSeen;
 
@@ -141,6 +142,11 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     @Override
     public long inputSinceNs() {
         return Objects.requireNonNull(inputClock).sinceNs();
+    }
+
+    @Override
+    public long lastByteNs() {
+        return lastByteNs;
     }
 
     @Override
@@ -244,6 +250,13 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
         } finally {
             input.release();
         }
+    }
+
+    /** TLS passes this on even while it keeps the bytes, for want of a whole record. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        lastByteNs = loop.recentNanoTime();
+        context.fireChannelReadComplete();
     }
 
     @Override

@@ -85,6 +85,11 @@ final class Strand implements Link {
     }
 
     @Override
+    public long lastByteNs() {
+        return trunk == null ? 0 : trunk.link().lastByteNs();
+    }
+
+    @Override
     public MutableDirectBuffer claim(int maxLength) {
         return trunk == null ? new UnsafeBuffer(new byte[maxLength]) : trunk.claim(maxLength);
     }

@@ -65,6 +65,11 @@ public final class Trunks implements ForwardingLoop {
         return dialler.add(new Strand(this, way.listener, maxFrameLength, handler));
     }
 
+    @Override
+    public Link connectAlone(Address address, int maxFrameLength, LinkHandler handler) {
+        return loop.connect(address, maxFrameLength, handler);
+    }
+
     /** Takes plain links and trunks at the address, and the strands that name the number in any of the trunks. */
     public void listenAs(int number, Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
         listeners.put(number, new Listener(maxFrameLength, acceptor));

@@ -91,6 +91,11 @@ public final class Crew {
         }
 
         @Override
+        public Link connectAlone(Address address, int maxFrameLength, LinkHandler handler) {
+            return loop.connectAlone(address, maxFrameLength, handler);
+        }
+
+        @Override
         public void log(String line) {
             loop.logAs(source, line);
         }

@@ -93,6 +93,11 @@ final class ShardLoop implements ForwardingLoop {
     }
 
     @Override
+    public Link connectAlone(Address address, int maxFrameLength, LinkHandler handler) {
+        return loop.connectAlone(address, maxFrameLength, new Watched(handler));
+    }
+
+    @Override
     public Worker worker(String name) {
         return watch(loop.worker(name), this::onOtherNews);
     }

@@ -112,9 +112,17 @@ final class Backing {
             intake.want(Stream.FINAL, current);
         } else if (primary != null && primary.said.journalStart() <= neededFrom(primary)) {
             intake.want(Stream.LEAD, primary); // A change would throw away all that is still on its way.
-        } else {
+        } else if (!mayStillFeed(peers[0]) && !mayStillFeed(peers[1])) {
             intake.want(Stream.NONE, null);
         }
+    }
+
+    /** A source that has fallen silent is kept for as long as its link is, since there is no other. */
+    private boolean mayStillFeed(Peer peer) {
+        return intake.wantedFrom(peer) == Stream.FINAL
+                && self.sharesIncarnationWith(peer)
+                && peer.said.journalStart() <= journal.knownFinal()
+                && checkpointSource == null;
     }
 
     /** Whether it lacks a checkpoint, and can't tell which of two that differed to take it from. */

@@ -252,7 +252,7 @@ final class Campaign {
             giveUpNs = nowNs + timeouts.patienceNs();
         } else if (expectsQuorum(nowNs)) {
             giveUpNs = nowNs + timeouts.patienceNs();
-        } else if (nowNs >= giveUpNs) {
+        } else if (hasWaitedEnough(nowNs)) {
             giveUp(nowNs, "too few promises");
         }
     }
@@ -384,13 +384,18 @@ final class Campaign {
             return true;
         }
         boolean awaitsOwnDisk = !journal.isDurable() && !precedence.holdsPeersBack(nowNs);
-        if (intake.received() != lastReceived || awaitsOwnDisk) {
+        boolean isArriving = source != null && nowNs - source.backlogCameNs() < timeouts.takeoverNs();
+        if (intake.received() != lastReceived || isArriving || awaitsOwnDisk) {
             lastReceived = intake.received();
             giveUpNs = nowNs + timeouts.patienceNs();
-        } else if (nowNs >= giveUpNs) {
+        } else if (hasWaitedEnough(nowNs)) {
             giveUp(nowNs, "the better journal did not arrive");
         }
         return false;
+    }
+
+    private boolean hasWaitedEnough(long nowNs) {
+        return nowNs >= giveUpNs + Peer.longestDelayNs(peers, nowNs, timeouts);
     }
 
     private boolean hasReachedTarget() {

@@ -39,6 +39,7 @@ final class Inbox implements PeerLinks.Listener {
     private final Peer[] peers;
     private final Journal journal;
     private final Loop loop;
+    private final Timeouts timeouts;
     private final Readers readers;
 
     /** By then a peer that is in reach has answered this start. */
@@ -54,6 +55,7 @@ final class Inbox implements PeerLinks.Listener {
         this.peers = peers;
         this.self = self;
         this.loop = loop;
+        this.timeouts = timeouts;
         this.readers = readers;
         journal = self.journal;
     }
@@ -76,6 +78,9 @@ final class Inbox implements PeerLinks.Listener {
             }
             peer.isAmendable = false;
             requireKnownCodes(incomingStatus.wrapAndApplyHeader(frame, 0, header));
+            if (header.blockLength() > StatusDecoder.getsParcelsEncodingOffset()) {
+                peer.transit.onStatus(incomingStatus, nowNs); // Even one that is not taken has crossed.
+            }
             if (isOfPresentTenants(peer, incomingStatus)
                     && readers.pledges.admitsStatus(peer, incomingStatus, nowNs)
                     && isOfThisIncarnation(incomingStatus)) {
@@ -108,10 +113,21 @@ final class Inbox implements PeerLinks.Listener {
 
     @Override
     public void onParcel(Peer peer, long nowNs) {
-        peer.heardNs = nowNs;
         peer.parcelNs = nowNs;
-        if (readers.backing.followed() == peer) {
-            self.leaderHeardNs = nowNs;
+        onHeldUp(peer, nowNs);
+    }
+
+    /** A primary whose statuses don't get through is kept only until the third replica would vote for another. */
+    @Override
+    public void onBacklog(Peer peer, long nowNs) {
+        peer.transit.backlogCameNs = nowNs;
+        Peer third = otherThan(peer);
+        boolean hasAlternative = readers.backing.followed() == peer
+                && third.isSound()
+                && third.heardWithin(nowNs, timeouts.takeoverNs())
+                && third.said.silenceNs() >= timeouts.pollNs();
+        if (!hasAlternative) {
+            onHeldUp(peer, nowNs);
         }
     }
 

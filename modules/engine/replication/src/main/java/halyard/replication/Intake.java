@@ -4,6 +4,7 @@ import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.orders.MalformedDataException;
 import halyard.replication.sbe.EntriesDecoder;
+import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,11 @@ final class Intake {
             return journal.end();
         }
         return Math.max(compared, journal.knownFinal());
+    }
+
+    static boolean isEntries(DirectBuffer frame) {
+        return frame.capacity() >= Shipper.HEADER_LENGTH
+                && frame.getShort(MessageHeaderDecoder.templateIdEncodingOffset()) == EntriesDecoder.TEMPLATE_ID;
     }
 
     /** Whether an Entries frame has the lengths that it claims. */

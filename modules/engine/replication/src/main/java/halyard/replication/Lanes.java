@@ -7,12 +7,18 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending side of the further connections that a link to or from West has. TCP moves one window in each round trip,
+ * The sending side of the further connections that a link has. TCP moves one window in each round trip,
  * so a backlog is dealt over all of them in numbered {@link Parcels}, and statuses don't queue behind it. {@link
  * LaneOrder} restores the order. Lanes are numbered from 1, and end with their link.
  */
 final class Lanes {
     static final int COUNT = 8;
+
+    /** One fills a short link, and the other stands in when that stalls. */
+    static final int COUNT_WHEN_NEAR = 2;
+
+    /** In patiences. It leaves time for another lane to deliver before the link is given up. */
+    private static final int LONGEST_WAIT = 8;
 
     private static final byte[] EMPTY = {};
 
@@ -36,6 +42,8 @@ final class Lanes {
 
     private final BitSet stalled = new BitSet();
     private long movedNs;
+    private long deliveredNs;
+    private int count;
     private int current;
     private long sent;
     private boolean inUse;
@@ -46,6 +54,7 @@ final class Lanes {
             return false;
         }
         links[lane] = link;
+        count++;
         return true;
     }
 
@@ -65,6 +74,16 @@ final class Lanes {
     /** How long nothing has reached the peer, though a parcel was on its way. */
     long stalledNs(long nowNs) {
         return unconfirmed.isEmpty() ? 0 : nowNs - Math.max(movedNs, unconfirmed.element().sentNs);
+    }
+
+    /** The peer has had more bytes by the lanes, though perhaps no whole parcel. */
+    void onDelivery(long atNs) {
+        deliveredNs = atNs;
+        movedNs = Math.max(movedNs, atNs);
+    }
+
+    boolean isUnderWay() {
+        return !unconfirmed.isEmpty();
     }
 
     boolean isBackedUp() {
@@ -96,7 +115,8 @@ final class Lanes {
 
     /**
      * A connection that has lost packets can stand still for a second while the others are idle. So when the peer has
-     * awaited one parcel for {@code patienceNs}, all in that lane go again by the others.
+     * had nothing for {@code patienceNs}, all in the lane that it waits for go again by the others. A parcel that was slow
+     * to come this far is as slow to send again, so it gets longer.
      */
     void watch(long arrived, Parcels parcels, long patienceNs, long nowNs) {
         while (!unconfirmed.isEmpty() && unconfirmed.element().sequence <= arrived) {
@@ -107,9 +127,10 @@ final class Lanes {
         if (due == null) {
             stalled.clear();
         } else if (due.sequence == arrived + 1
-                && nowNs - movedNs > patienceNs
+                && nowNs - movedNs
+                        > Math.max(patienceNs, Math.min((deliveredNs - due.sentNs) / 2, LONGEST_WAIT * patienceNs))
                 && nowNs - due.sentNs > 2 * patienceNs
-                && stalled.cardinality() < COUNT / 2) {
+                && stalled.cardinality() < count / 2) {
             int lane = due.lane;
             stalled.set(lane);
             for (Sent each : unconfirmed) {

@@ -136,6 +136,7 @@ final class Outbox {
         return self.isBacking()
                 && self.silenceNs(nowNs) >= timeouts.pollNs()
                 && peer.follows(self.epoch)
+                && peer.said.nonceHeard() == self.nonce // On a new link it is about to ask for what is final.
                 && lacking > 0
                 && lacking <= MAX_TAIL_BYTES;
     }

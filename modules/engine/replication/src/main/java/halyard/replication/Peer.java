@@ -29,12 +29,17 @@ final class Peer {
     /** Those of the present link. */
     Lanes lanes = new Lanes();
 
+    final Transit transit = new Transit();
+
     /** Where its latest batches ended, whether or not they could be taken. */
     long sentUpTo;
 
     long parcelsArrived;
     long parcelsTaken;
+
+    /** When its lanes last brought any part of a parcel. */
     long parcelNs = -Timeouts.FOREVER_NS;
+
     boolean heard;
     long heardNs;
     /** Whether its last status was taken, so that an Advance may amend that. */
@@ -107,6 +112,24 @@ final class Peer {
 
     boolean heardWithin(long nowNs, long periodNs) {
         return heard && nowNs - heardNs < periodNs;
+    }
+
+    /**
+     * How much later than on a sound network its answers are due, with a lost packet each way. One that has been silent for
+     * longer than such a loss explains gets no more time.
+     */
+    long delayNs(long nowNs, Timeouts timeouts) {
+        long delayNs = transit.delayNs(timeouts);
+        return heardWithin(nowNs, timeouts.unansweredNs() + Math.min(delayNs, timeouts.patienceNs())) ? 4 * delayNs : 0;
+    }
+
+    static long longestDelayNs(Peer[] peers, long nowNs, Timeouts timeouts) {
+        return Math.max(peers[0].delayNs(nowNs, timeouts), peers[1].delayNs(nowNs, timeouts));
+    }
+
+    /** When its link or its lanes last brought any part of a backlog. */
+    long backlogCameNs() {
+        return Math.max(parcelNs, transit.backlogCameNs);
     }
 
     boolean tellsTime() {

@@ -13,7 +13,9 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.venue.Venue;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ final class PeerLinks {
 
         /** Something came by a lane. It shows that the peer is there, while a full network holds its statuses up. */
         void onParcel(Peer peer, long nowNs);
+
+        /** The link itself brings bytes, and no status. */
+        void onBacklog(Peer peer, long nowNs);
 
         /** Its {@link Sentry} has spoken for it. */
         void onHeldUp(Peer peer, long nowNs);
@@ -113,11 +118,14 @@ final class PeerLinks {
     private final class Line {
         final Peer peer;
         private final Dials dials = new Dials(
-                () -> connect(new Connection(LaneOrder.LINK, null)), timeouts.redialNs(), timeouts.deadLinkNs());
+                () -> loop.connect(address(), maxFrameLength(), new Connection(LaneOrder.LINK, null)),
+                timeouts.redialNs(),
+                timeouts.deadLinkNs());
 
         final SentryLink ownSentry;
         LaneOrder order;
         long activeNs = -Timeouts.FOREVER_NS;
+        private final List<Connection> connections = new ArrayList<>();
         private @Nullable Link theirSentry;
         private long nonce;
         private long nextLaneUseNs;
@@ -131,17 +139,23 @@ final class PeerLinks {
         LinkHandler accept(Link link, int lane, long linkNonce) {
             if (lane == LaneOrder.LINK) {
                 replace(link, linkNonce);
+                peer.transit.onLinked(0, activeNs);
             } else if (lane == SentryLink.LANE && peer.link != null && linkNonce == nonce) {
                 replaceTheirSentry(link);
                 return new TheirSentry();
             } else if (peer.link == null || linkNonce != nonce || !peer.lanes.add(lane, link)) {
                 throw new MalformedDataException("it is a lane of a link that has ended");
             }
-            return new Connection(lane, peer.lanes);
+            var connection = new Connection(lane, peer.lanes);
+            connection.watch(link);
+            return connection;
         }
 
         void work(long nowNs) {
             order.work();
+            for (int i = 0; i < connections.size(); i++) {
+                connections.get(i).noticeBytes(nowNs);
+            }
             if (peer.heard && !ownSentry.isWanted()) {
                 long linkNonce = nonce;
                 int tenancy = tenancies.own();
@@ -149,22 +163,29 @@ final class PeerLinks {
             }
             peer.parcelsArrived = order.parcelsArrived();
             peer.parcelsTaken = order.parcelsTaken();
-            peer.lanes.watch(peer.said.parcelsArrived(), parcels, timeouts.takeoverNs(), nowNs);
+            long delayNs = peer.transit.delayNs(timeouts);
+            peer.lanes.onDelivery(peer.transit.lanesDeliveredNs());
+            peer.lanes.watch(peer.said.parcelsArrived(), parcels, timeouts.takeoverNs() + delayNs, nowNs);
+            long deadNs = timeouts.deadLinkNs(delayNs);
             if (peer.link == null) {
                 if (site.compareTo(peer.site) < 0) {
                     dials.work(nowNs);
                 }
-            } else if (Math.max(nowNs - activeNs, order.stalledNs(nowNs)) > timeouts.deadLinkNs()
-                    || peer.lanes.stalledNs(nowNs) > 2 * timeouts.deadLinkNs()) {
+            } else if (nowNs - activeNs > deadNs || lanesStalledNs(nowNs) > 2 * deadNs) {
                 if (peer.heard) {
                     loop.log("drops the link to " + peer.site + ": "
-                            + (nowNs - activeNs > timeouts.deadLinkNs() ? "it is silent" : "a lane has stalled"));
+                            + (nowNs - activeNs > deadNs ? "it is silent" : "a lane has stalled"));
                 }
                 replace(null, 0);
             } else if (nowNs >= nextLaneUseNs) {
                 nextLaneUseNs = nowNs + timeouts.settleNs();
                 peer.lanes.keepInUse(parcels);
             }
+        }
+
+        /** How long the lanes have brought nothing, one way or the other, though a parcel was due. */
+        private long lanesStalledNs(long nowNs) {
+            return Math.max(Math.min(order.stalledNs(nowNs), nowNs - peer.parcelNs), peer.lanes.stalledNs(nowNs));
         }
 
         void replace(@Nullable Link link, long linkNonce) {
@@ -174,6 +195,7 @@ final class PeerLinks {
             dials.closeAll();
             ownSentry.follow(null);
             replaceTheirSentry(null);
+            connections.clear();
             peer.lanes.close();
             peer.lanes = new Lanes();
             peer.link = link;
@@ -223,15 +245,17 @@ final class PeerLinks {
             replace(null, 0);
         }
 
-        private Link connect(Connection connection) {
-            return loop.connect(address(), Math.max(parcels.maxLength(), Errands.MAX_FRAME_LENGTH), connection);
+        private int maxFrameLength() {
+            return Math.max(parcels.maxLength(), Errands.MAX_FRAME_LENGTH);
         }
 
-        private void onDialled(Link link) {
+        private void onDialled(Link link, long dialledNs) {
             dials.remove(link);
             replace(link, loop.random().nextLong());
-            for (int lane = 1; (isFar || peer.isFar) && lane <= Lanes.COUNT; lane++) {
-                peer.lanes.add(lane, connect(new Connection(lane, peer.lanes)));
+            peer.transit.onLinked(activeNs - dialledNs, activeNs);
+            int lanes = isFar || peer.isFar ? Lanes.COUNT : Lanes.COUNT_WHEN_NEAR;
+            for (int lane = 1; lane <= lanes; lane++) {
+                peer.lanes.add(lane, loop.connectAlone(address(), maxFrameLength(), new Connection(lane, peer.lanes)));
             }
         }
 
@@ -269,17 +293,46 @@ final class PeerLinks {
             /** Tells whether it belongs to the present link. A dial has none until it opens. */
             private @Nullable Lanes bundle;
 
+            private final long madeNs = loop.nanoTime();
+            private @Nullable Link watched;
+
+            /** When it last brought a frame that speaks for itself, which batches don't. */
+            private long spokeNs;
+
+            private long noticedNs;
+
             Connection(int lane, @Nullable Lanes bundle) {
                 this.lane = lane;
                 this.bundle = bundle;
             }
 
+            void watch(Link opened) {
+                watched = opened;
+                spokeNs = loop.nanoTime();
+                connections.add(this);
+            }
+
+            /** On a slow network one frame can take many timeouts, and so can those of other shards ahead of it. */
+            void noticeBytes(long nowNs) {
+                long cameNs = Objects.requireNonNull(watched).lastByteNs();
+                if (cameNs > Math.max(noticedNs, spokeNs + timeouts.overdueNs())) {
+                    noticedNs = cameNs;
+                    activeNs = nowNs;
+                    if (lane == LaneOrder.LINK) {
+                        listener.onBacklog(peer, nowNs);
+                    } else {
+                        listener.onParcel(peer, nowNs);
+                    }
+                }
+            }
+
             @Override
             public void onOpen(Link link) {
                 if (lane == LaneOrder.LINK) {
-                    onDialled(link);
+                    onDialled(link, madeNs);
                     bundle = peer.lanes;
                 }
+                watch(link);
                 sayHello(link, lane, nonce, tenancies.own());
             }
 
@@ -289,6 +342,7 @@ final class PeerLinks {
                     return;
                 }
                 long nowNs = loop.nanoTime();
+                spokeNs = lane == LaneOrder.LINK && Intake.isEntries(frame) ? spokeNs : nowNs;
                 try {
                     if (order.onFrame(lane, frame, nowNs) && bundle == peer.lanes) {
                         activeNs = nowNs;

@@ -42,7 +42,10 @@ final class Precedence {
             copiedEnd = end;
             copyMovedNs = nowNs;
         }
-        return end > 0 && nowNs - copyMovedNs < timeouts.patienceNs() && !isFarAheadOfAll(nowNs);
+        long movedNs = Math.max(copyMovedNs, takes ? only.backlogCameNs() : only.transit.backlogDeliveredNs());
+        return end > 0
+                && nowNs - movedNs < timeouts.patienceNs() + only.delayNs(nowNs, timeouts)
+                && !isFarAheadOfAll(nowNs);
     }
 
     /**

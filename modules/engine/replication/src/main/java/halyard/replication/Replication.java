@@ -356,6 +356,13 @@ public final class Replication {
         return backing.heldByPeers(lastTurnNs, startNs);
     }
 
+    /** Whether one link to a peer has lasted for so long, and still brings news of it. */
+    public boolean hasBeenLinkedTo(Site site, long periodNs) {
+        Peer peer = peerIn(site);
+        return lastTurnNs - peer.transit.linkedNs() >= periodNs
+                && peer.heardWithin(lastTurnNs, timeouts.patienceNs() + peer.transit.delayNs(timeouts));
+    }
+
     /** Prefers the other peer's checkpoints from now on. */
     public void passOver(Site source) {
         backing.passOver(source);

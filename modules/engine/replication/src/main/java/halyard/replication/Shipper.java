@@ -7,7 +7,6 @@ import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Streams the journal to one peer, as far ahead as its link and its memory allow. */
 final class Shipper {
@@ -23,8 +22,7 @@ final class Shipper {
     private final Peer peer;
     private final Timeouts timeouts;
     private final Parcels parcels;
-    /** Null between near sites, which have no lanes. */
-    private final @Nullable Packer packer;
+    private final Packer packer;
 
     private final long bulkBytes;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -38,7 +36,6 @@ final class Shipper {
 
     private long lastKnown;
     private long knownMovedNs;
-    private long lanesMissedNs = Long.MAX_VALUE;
 
     Shipper(Standing self, Peer peer, Timeouts timeouts, Parcels parcels, BacklogMemory backlogs) {
         this.timeouts = timeouts;
@@ -46,7 +43,7 @@ final class Shipper {
         this.peer = peer;
         journal = self.journal;
         this.parcels = parcels;
-        packer = self.isFar || peer.isFar ? new Packer(self, parcels, backlogs.newShareForPacking()) : null;
+        packer = new Packer(self, parcels, backlogs.newShareForPacking());
         bulkBytes = Math.max(self.farBehindBytes / 16, 6L * journal.maxBatch());
         cursor = new Bookmark(self);
     }
@@ -63,12 +60,11 @@ final class Shipper {
     void stop() {
         stream = Stream.NONE;
         bulkEnd = 0;
-        lanesMissedNs = Long.MAX_VALUE;
     }
 
     /** Call it in each turn, with or without a link. */
     void prepare(long nowNs) {
-        if (packer != null && cursor.offset() >= bulkEnd) {
+        if (cursor.offset() >= bulkEnd) {
             packer.prepare(peer.lastKnownFinal, !peer.heardWithin(nowNs, timeouts.takeoverNs()));
         }
     }
@@ -81,7 +77,7 @@ final class Shipper {
         aim(link, kind, forEpoch, nowNs);
         long finalEnd = Math.min(limit, journal.knownFinal());
         if (!awaited || finalEnd < bulkEnd || finalEnd - cursor.offset() > bulkBytes) {
-            bulkEnd = awaited && packer != null ? finalEnd : 0;
+            bulkEnd = awaited ? finalEnd : 0;
         }
         for (int i = 0; i < FRAMES_A_TURN; i++) {
             if (link.backlog() > MAX_BACKLOG || !sendNext(link, limit, nowNs)) {
@@ -109,7 +105,9 @@ final class Shipper {
         if (!same || rewound || known != lastKnown || known >= cursor.offset() || onItsWay) {
             lastKnown = known;
             knownMovedNs = nowNs;
-        } else if (nowNs - knownMovedNs > timeouts.patienceNs() && peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+        } else if (nowNs - knownMovedNs > timeouts.patienceNs()
+                && peer.heardWithin(nowNs, timeouts.takeoverNs())
+                && peer.transit.hasDelivered(knownMovedNs)) {
             rewound = true; // It dropped what came before it was listening, and nothing since has shown it the gap.
             knownMovedNs = nowNs;
         }
@@ -136,12 +134,12 @@ final class Shipper {
 
     /** Lanes open a round trip after their link. If none does, the link carries the backlog alone. */
     private boolean mayAwaitLanes(long nowNs) {
-        lanesMissedNs = peer.lanes.isAnyOpen() ? Long.MAX_VALUE : Math.min(lanesMissedNs, nowNs);
-        return nowNs - timeouts.patienceNs() < lanesMissedNs;
+        return peer.lanes.isAnyOpen()
+                || nowNs - peer.transit.linkedNs() < timeouts.patienceNs() + peer.delayNs(nowNs, timeouts);
     }
 
     private boolean sendNext(Link link, long limit, long nowNs) {
-        if (packer == null || cursor.offset() >= bulkEnd || !mayAwaitLanes(nowNs)) {
+        if (cursor.offset() >= bulkEnd || !mayAwaitLanes(nowNs)) {
             return sendByLink(link, Math.min(limit, peer.said.appendLimit()));
         }
         packer.supply(peer.lastKnownFinal, cursor.offset(), bulkEnd);

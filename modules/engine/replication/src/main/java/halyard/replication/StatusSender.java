@@ -115,7 +115,7 @@ final class StatusSender {
         if (link.backlog() > MAX_BACKLOG_FOR_ROUNDS && nowNs < dueNs && !haveOffsetsMoved() && isSameButForRounds()) {
             return;
         }
-        dueNs = nowNs + timeouts.heartbeatNs();
+        dueNs = nowNs + (isHeardByBacklog(nowNs) ? timeouts.unansweredNs() / 2 : timeouts.heartbeatNs());
         if (link.backlog() > MAX_BACKLOG) {
             return;
         }
@@ -136,7 +136,7 @@ final class StatusSender {
                 .restDigest(marks.restDigest());
         self.capacities.describe(rest);
         describeOffsets(received);
-        write(link);
+        write(link, nowNs);
     }
 
     /** Sends only the offsets, if one that the peer acts on has moved. */
@@ -152,6 +152,11 @@ final class StatusSender {
                     .matched(self.matched);
             link.commit(ADVANCE_LENGTH);
         }
+    }
+
+    /** Heartbeats would then only take a slow link's bandwidth from that. */
+    private boolean isHeardByBacklog(long nowNs) {
+        return peer.lanes.isUnderWay() && nowNs - peer.transit.lanesDeliveredNs() < timeouts.takeoverNs();
     }
 
     private boolean isSameButForRounds() {
@@ -191,13 +196,15 @@ final class StatusSender {
     void repeatIfOverdue(Link link, long nowNs) {
         if (hasSpoken && nowNs >= Math.max(dueNs, repeatDueNs) && link.backlog() <= MAX_BACKLOG) {
             repeatDueNs = nowNs + timeouts.heartbeatNs();
-            write(link);
+            write(link, nowNs);
             link.flush();
         }
     }
 
-    private void write(Link link) {
+    private void write(Link link, long nowNs) {
         hasSpoken = true;
+        long latelyNs = nowNs - timeouts.takeoverNs();
+        peer.transit.describe(rest.sentNs(nowNs), peer.parcelNs > latelyNs, latelyNs);
         rest.wallMicros(self.clock.ownMicros()).agreedMicros(self.clock.agreedMicros());
         link.claim(LENGTH).putBytes(0, whole, 0, LENGTH);
         link.commit(LENGTH);

@@ -24,7 +24,7 @@ public record Timeouts(long takeoverNs) {
         return paceNs() / 4;
     }
 
-    /** A sequencer's thread that has taken no turn for this long is held up. */
+    /** A sequencer's thread that has taken no turn for this long is held up, and so is a status that is this late. */
     long overdueNs() {
         return paceNs() / 3;
     }
@@ -91,6 +91,11 @@ public record Timeouts(long takeoverNs) {
     /** A link this quiet is replaced, because TCP's own retries grow too far apart. */
     public long deadLinkNs() {
         return takeoverNs * 8;
+    }
+
+    /** The same for a link with a {@link Transit#delayNs delay}, where each lost packet holds the rest up for longer. */
+    long deadLinkNs(long delayNs) {
+        return deadLinkNs() + 4 * Math.min(delayNs, 6 * takeoverNs);
     }
 
     long redialNs() {

@@ -38,6 +38,7 @@ final class FakeLink extends Inlet implements Link {
     private State state = State.CONNECTING;
     private int backlog;
     private long inputSinceNs;
+    private long lastByteNs;
     private boolean flushesAtEndOfTurn;
     private boolean waitsForRoom;
     private boolean isDetached;
@@ -81,6 +82,11 @@ final class FakeLink extends Inlet implements Link {
     @Override
     public long inputSinceNs() {
         return inputSinceNs;
+    }
+
+    @Override
+    public long lastByteNs() {
+        return lastByteNs;
     }
 
     @Override
@@ -231,6 +237,13 @@ final class FakeLink extends Inlet implements Link {
         }
     }
 
+    /** Some of a frame from this end has reached the other machine. */
+    void carryPart() {
+        if (peer != null) {
+            peer.lastByteNs = peer.loop.nanoTime();
+        }
+    }
+
     @Override
     void deliver() {
         if (destination != null) {
@@ -293,6 +306,7 @@ final class FakeLink extends Inlet implements Link {
     private void read(Packet packet) {
         UnsafeBuffer frame = packet.frame();
         int length = frame.capacity();
+        lastByteNs = loop.nanoTime();
         if (length > maxFrameLength) {
             handler().onOversizedFrame(this, length);
             close();

@@ -32,9 +32,11 @@ public final class FakeNetwork {
     final List<FakeLink> accepted = new ArrayList<>();
 
     private final long[] delaysNs = new long[ZONES * ZONES];
+    private final long[] detoursNs = new long[ZONES * ZONES];
     private final long[] jittersNs = new long[ZONES * ZONES];
     private final boolean[] blocked = new boolean[ZONES * ZONES];
     private final Map<Exit, Long> bytesASecond = new HashMap<>();
+    private final @Nullable Bottleneck[] bottlenecks = new Bottleneck[ZONES * ZONES];
     private final List<Pipe> held = new ArrayList<>();
     // A dead listener stays, because its address still has a zone.
     private final Map<Address, Listener> listeners = new HashMap<>();
@@ -69,6 +71,23 @@ public final class FakeNetwork {
         bytesASecond.put(new Exit(sender, toZone), eachBytesASecond);
     }
 
+    /**
+     * Limits what all links between two zones carry together, each way, until the next {@link #heal}. A link that loses a
+     * segment stands still for a round trip or more.
+     */
+    public void throttle(int zoneA, int zoneB, long allBytesASecond, double lossShare) {
+        for (int path : new int[] {path(zoneA, zoneB), path(zoneB, zoneA)}) {
+            widen(path);
+            bottlenecks[path] = new Bottleneck(this, allBytesASecond, lossShare);
+        }
+    }
+
+    /** Adds to the delay between two zones, each way, until the next {@link #heal}. */
+    public void lengthen(int zoneA, int zoneB, long extraNs) {
+        detoursNs[path(zoneA, zoneB)] = extraNs;
+        detoursNs[path(zoneB, zoneA)] = extraNs;
+    }
+
     /** Silently holds all that goes one way, connects and closes included, until it is unblocked. */
     public void block(int fromZone, int toZone) {
         blocked[path(fromZone, toZone)] = true;
@@ -97,7 +116,11 @@ public final class FakeNetwork {
     /** Unblocks and widens everything. What was held arrives late. */
     public void heal() {
         Arrays.fill(blocked, false);
+        Arrays.fill(detoursNs, 0);
         bytesASecond.clear();
+        for (int path = 0; path < bottlenecks.length; path++) {
+            widen(path);
+        }
         release();
     }
 
@@ -128,9 +151,19 @@ public final class FakeNetwork {
         return windowBytes;
     }
 
+    /** One way, without jitter. */
+    public long delayNs(int fromZone, int toZone) {
+        return delaysNs[path(fromZone, toZone)] + detoursNs[path(fromZone, toZone)];
+    }
+
+    @Nullable
+    Bottleneck bottleneck(int fromZone, int toZone) {
+        return bottlenecks[path(fromZone, toZone)];
+    }
+
     long drawArrivalNs(int fromZone, int toZone) {
         int path = path(fromZone, toZone);
-        return timeline.nowNs() + delaysNs[path] + dice.nextLong(jittersNs[path] + 1);
+        return timeline.nowNs() + delayNs(fromZone, toZone) + dice.nextLong(jittersNs[path] + 1);
     }
 
     /** How long so many bytes keep a link's next ones waiting. */
@@ -169,6 +202,14 @@ public final class FakeNetwork {
 
     boolean isUnpowered(FakeLoop loop) {
         return unpowered.contains(loop);
+    }
+
+    private void widen(int path) {
+        Bottleneck bottleneck = bottlenecks[path];
+        if (bottleneck != null) {
+            bottlenecks[path] = null;
+            bottleneck.dissolve();
+        }
     }
 
     private void release() {

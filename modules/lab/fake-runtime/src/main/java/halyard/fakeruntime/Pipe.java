@@ -16,6 +16,10 @@ final class Pipe {
     private long busyUntilNs;
     private boolean ended;
     private boolean held;
+    private boolean isInLine;
+
+    /** How much of the first packet has passed a {@link Bottleneck}. */
+    private int passedBytes;
 
     Pipe(FakeNetwork network, FakeLink sender) {
         this.network = network;
@@ -50,6 +54,35 @@ final class Pipe {
         for (int lost = network.dice.nextInt(inFlight.size() + 1); lost > 0; lost--) {
             ended &= inFlight.removeLast().kind() != Packet.Kind.CLOSE;
         }
+        passedBytes = inFlight.isEmpty() ? 0 : passedBytes;
+    }
+
+    long roundTripNs() {
+        return 2 * network.delayNs(sender.zone(), sender.peerZone());
+    }
+
+    /** Its turn at a bottleneck. Returns how many bytes it had for that. */
+    int pass(int mostBytes) {
+        int left = mostBytes;
+        while (left > 0 && isDue() && !isBlocked()) {
+            int lacking = Packet.wireLength(inFlight.getFirst().frame()) - passedBytes;
+            if (lacking > left) {
+                passedBytes += left;
+                sender.carryPart();
+                return mostBytes;
+            }
+            left -= lacking;
+            carryFirst();
+        }
+        return mostBytes - left;
+    }
+
+    void leaveLine(long pauseNs) {
+        isInLine = false;
+        busyUntilNs = Math.max(busyUntilNs, network.timeline.nowNs() + pauseNs);
+        if (!inFlight.isEmpty()) {
+            alarm.ringBy(nextDueNs());
+        }
     }
 
     /** Lets held packets go on, if their path is clear. */
@@ -81,19 +114,37 @@ final class Pipe {
     }
 
     private void arrive() {
+        if (isInLine) {
+            return;
+        }
         if (isBlocked()) {
             held = true;
             network.hold(this);
             return;
         }
-        while (!inFlight.isEmpty() && nextDueNs() <= network.timeline.nowNs()) {
-            Packet packet = inFlight.removeFirst();
-            busyUntilNs = network.timeline.nowNs() + sendingNs(packet);
-            sender.carry(packet);
+        Bottleneck bottleneck = network.bottleneck(sender.zone(), sender.peerZone());
+        if (bottleneck != null && isDue()) {
+            isInLine = true;
+            bottleneck.join(this);
+            return;
+        }
+        while (isDue()) {
+            carryFirst();
         }
         if (!inFlight.isEmpty()) {
             alarm.ringBy(nextDueNs());
         }
+    }
+
+    private void carryFirst() {
+        Packet packet = inFlight.removeFirst();
+        passedBytes = 0;
+        busyUntilNs = network.timeline.nowNs() + sendingNs(packet);
+        sender.carry(packet);
+    }
+
+    private boolean isDue() {
+        return !inFlight.isEmpty() && nextDueNs() <= network.timeline.nowNs();
     }
 
     private long nextDueNs() {

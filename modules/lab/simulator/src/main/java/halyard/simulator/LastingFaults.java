@@ -3,6 +3,7 @@ package halyard.simulator;
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 
+import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Site;
 import java.util.List;
@@ -20,6 +21,14 @@ final class LastingFaults {
     private static final int MAX_SYNCS_TO_AN_ACK = 20;
     /** Two rivals and a withdrawn proposal for a lost site, and a handover away from a slow disk. */
     private static final int MAX_CAMPAIGNS = 4;
+
+    /** What a shard's heartbeats take of a link. */
+    private static final long PEER_BYTES_A_SECOND = 25_000;
+
+    private static final long GATEWAY_BYTES_A_SECOND = 25_000;
+
+    /** A dial, the first statuses, a copy, an election and the order. */
+    private static final int MAX_TRIPS_TO_RESUME = 6;
 
     private final SimulatedVenue venue;
     private final FakeWorld world;
@@ -61,6 +70,40 @@ final class LastingFaults {
             throw new SimulationFailure("syncs of " + syncNs / MS + " ms caused " + campaigns + " campaigns");
         }
         venue.tally.add(Milestone.SLOW_DISKS, 1);
+        venue.healEverything();
+    }
+
+    /**
+     * Leaves two sites, one of them behind, with a narrow link that may be long or lossy too. Whatever can make progress
+     * must, in the link's own time.
+     */
+    void narrowLink() {
+        Site behind = venue.anySite();
+        Site ahead = Site.at((behind.ordinal() + random.nextInt(1, Site.COUNT)) % Site.COUNT);
+        Site lost = Site.at(Site.COUNT - behind.ordinal() - ahead.ordinal());
+        FakeNetwork network = world.network();
+        network.isolate(behind.ordinal());
+        for (int left = random.nextInt(1, 30); left > 0; left--) {
+            acks.require("acks without " + behind, ahead, TAKEOVER_LIMIT_NS);
+        }
+        network.heal();
+        network.isolate(lost.ordinal());
+        long heartbeatBytes = venue.venue.shardCount()
+                * (PEER_BYTES_A_SECOND
+                        + GATEWAY_BYTES_A_SECOND * venue.gatewaysIn(behind).size());
+        double lossShare = random.nextBoolean() ? 0 : random.nextDouble(0.01);
+        network.throttle(ahead.ordinal(), behind.ordinal(), heartbeatBytes * random.nextInt(2, 8), lossShare);
+        network.lengthen(ahead.ordinal(), behind.ordinal(), random.nextBoolean() ? 0 : random.nextLong(250 * MS));
+        long roundTripNs = 2 * network.delayNs(ahead.ordinal(), behind.ordinal());
+        // A lost segment costs a round trip more, and sometimes TCP's 200 ms.
+        long tripNs = lossShare > 0 ? 2 * roundTripNs + 200 * MS : roundTripNs;
+        String way = "over a round trip of " + roundTripNs / MS + " ms to " + behind + ", losing " + lossShare;
+        acks.require("the first acks " + way, ahead, TAKEOVER_LIMIT_NS + MAX_TRIPS_TO_RESUME * tripNs);
+        for (int round = 0; round < 6; round++) {
+            world.runFor(random.nextLong(SECOND));
+            acks.require("acks " + way, ahead, TAKEOVER_LIMIT_NS + 2 * tripNs);
+        }
+        venue.tally.add(Milestone.NARROW_LINK, 1);
         venue.healEverything();
     }
 

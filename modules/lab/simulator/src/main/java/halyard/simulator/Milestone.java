@@ -39,6 +39,7 @@ public enum Milestone {
     FORMER_TENANT("links to a former tenant refused or dropped", "former tenant"),
     SLOW_DISKS("spells of slow disks", null),
     LONG_FREEZE("long freezes", null),
+    NARROW_LINK("spells of a narrow link", null),
     AIMED_FAULT("faults aimed at a step of the protocol", null),
     OVERLOAD_REJECT("overload rejects", null),
     DISK_FULL_REJECT("rejects for a nearly full disk", null),

@@ -216,6 +216,7 @@ final class Simulation {
         switch ((int) (world.seed() % 7)) {
             case 0 -> faults.slowDisks();
             case 1 -> faults.longFreeze();
+            case 2 -> faults.narrowLink();
             default -> {
                 return;
             }

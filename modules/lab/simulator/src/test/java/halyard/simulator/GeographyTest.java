@@ -56,7 +56,7 @@ final class GeographyTest extends Scenario {
 
         assertThat(far.loop().linksTo(south.engine.node.address())).isGreaterThan(9);
         assertThat(south.loop().linksTo(west.engine.node.address()))
-                .as("the link, and its sentry's")
-                .isEqualTo(2);
+                .as("the link, two lanes, and its sentry's")
+                .isEqualTo(4);
     }
 }

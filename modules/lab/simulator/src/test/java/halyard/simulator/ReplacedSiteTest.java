@@ -107,6 +107,7 @@ final class ReplacedSiteTest extends Scenario {
         assertThat(Operator.handOver(venue, venue.venue, north, Site.SOUTH)).contains("down, recovering or behind");
 
         healAndSettle();
+        world.runFor(2 * MS); // Its word that it counts has to reach North.
 
         assertThat(Operator.handOver(venue, venue.venue, north, Site.SOUTH)).isEmpty();
         runUntil("the handover", SECOND, () -> tenantOf(Site.SOUTH).isIn(Phase.PRIMARY));

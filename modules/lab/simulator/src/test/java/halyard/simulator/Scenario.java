@@ -59,13 +59,20 @@ abstract class Scenario {
         return ReplicaSettings.tiny();
     }
 
+    boolean doClientsReadTheFeed() {
+        return true;
+    }
+
     @BeforeEach
     final void open() {
         venue.awaitAllServing();
         // A client that came before its own gateway knew the instruments would start out in another site.
         world.runFor(100 * MS);
         for (Site site : Site.values()) {
-            venue.newClient(site, Retries.ALL).subscribe(Subscription.WHOLE_VENUE);
+            SimulatedClient client = venue.newClient(site, Retries.ALL);
+            if (doClientsReadTheFeed()) {
+                client.subscribe(Subscription.WHOLE_VENUE);
+            }
         }
         world.runFor(200 * MS);
         trade(north, 5);

@@ -49,6 +49,8 @@ final class CheckpointCopy extends HistoryCopy {
     /** The checkpoint, once it is known that this replica needs it. */
     private @Nullable MatchedState target;
 
+    private long targetNs;
+
     // The worker's own, and read by the loop only between tasks.
 
     private @Nullable MatchedState loaded;
@@ -141,9 +143,11 @@ final class CheckpointCopy extends HistoryCopy {
                 heldByPeers = offset;
             });
         }
-        if (!jumpsFirst()) {
+        // A peer's word can be seconds late on a slow link, and the events may come sooner than that.
+        boolean awaitsWord = heldByPeers < target.journalOffset;
+        if (!jumpsFirst() || (awaitsWord && nowNs - targetNs > parts.timeouts().patienceNs())) {
             super.proceed(nowNs);
-        } else if (heldByPeers >= target.journalOffset
+        } else if (!awaitsWord
                 && parts.matcher().historyCheck().isDone()
                 && parts.history().flush()) {
             jumpTo(target);
@@ -234,6 +238,7 @@ final class CheckpointCopy extends HistoryCopy {
                 } else {
                     proof.aim(parts.matcher().state(), state);
                     target = state;
+                    targetNs = parts.loop().nanoTime();
                 }
             });
         }

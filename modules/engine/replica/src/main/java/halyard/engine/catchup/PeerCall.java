@@ -13,6 +13,7 @@ import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.RestEncoder;
 import halyard.venue.Venue;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -24,6 +25,10 @@ abstract class PeerCall implements LinkHandler {
     private static final int MAX_FRAME = 1 << 20;
     private static final int ROOM_FOR_REQUEST = 64;
     private static final long PING_INTERVAL_NS = 500_000_000;
+
+    /** While replication's link shows the peer to be there, a silence is only this connection's bad luck. */
+    private static final long MAX_EXCUSED_NS = 5_000_000_000L;
+
     private static final long MAX_IDLE_NS = 30_000_000_000L;
 
     final MatcherParts parts;
@@ -35,7 +40,11 @@ abstract class PeerCall implements LinkHandler {
     private final long maxSilenceNs;
     private @Nullable Link link;
     private boolean ended;
+    private long beganNs;
     private long heardNs;
+    private long frameNs;
+    private long excusedNs;
+    private boolean isAskingOfPeer;
     private long usefulNs;
     private long pingNs;
 
@@ -64,11 +73,13 @@ abstract class PeerCall implements LinkHandler {
             Venue venue = parts.venue();
             link = parts.loop()
                     .connect(venue.route(parts.site(), venue.replicaAddress(parts.shard(), peer)), MAX_FRAME, this);
+            beganNs = nowNs;
             heardNs = nowNs;
             usefulNs = nowNs;
         }
-        if (nowNs - heardNs > maxSilenceNs) {
-            end();
+        noticeBytes(link.lastByteNs());
+        if (nowNs - Math.max(heardNs, excusedNs) > maxSilenceNs) {
+            endUnlessPeerIsThere(nowNs);
         } else if (nowNs - usefulNs > MAX_IDLE_NS) {
             onIdle();
         } else if (link.isOpen() && !ended) {
@@ -79,8 +90,34 @@ abstract class PeerCall implements LinkHandler {
                         .sentNs(nowNs)
                         .aheadNs(PingEncoder.aheadNsNullValue())
                         .limit());
+                // One status for each ping. More would pile up behind a slow copy, and then look like a stall.
+                send(new RestEncoder().wrapAndApplyHeader(claim(), 0, header).limit());
             }
             proceed(nowNs);
+        }
+    }
+
+    /** Statuses are short and frequent, so bytes that have long ended no frame are of what was asked for. */
+    private void noticeBytes(long cameNs) {
+        heardNs = Math.max(heardNs, cameNs);
+        if (frameNs > 0 && cameNs - frameNs > parts.timeouts().takeoverNs()) {
+            usefulNs = Math.max(usefulNs, cameNs);
+        }
+    }
+
+    private void endUnlessPeerIsThere(long nowNs) {
+        if (nowNs - heardNs > Math.max(maxSilenceNs, MAX_EXCUSED_NS)) {
+            end();
+        } else if (!isAskingOfPeer) {
+            isAskingOfPeer = true;
+            parts.sequencer().askWhetherLinked(peer, nowNs - heardNs, isLinked -> {
+                isAskingOfPeer = false;
+                if (isLinked) {
+                    excusedNs = nowNs;
+                } else {
+                    end();
+                }
+            });
         }
     }
 
@@ -99,9 +136,9 @@ abstract class PeerCall implements LinkHandler {
         usefulNs = nowNs;
     }
 
-    /** Whether the peer has long sent nothing that was asked for. */
+    /** Whether the peer has long sent nothing that was asked for. Another call would begin again, so an old one gets longer. */
     final boolean isStalled(long nowNs) {
-        return link != null && nowNs - usefulNs > 2 * maxSilenceNs;
+        return link != null && nowNs - usefulNs > 2 * maxSilenceNs + (usefulNs - beganNs) / 4;
     }
 
     final MutableDirectBuffer claim() {
@@ -137,6 +174,7 @@ abstract class PeerCall implements LinkHandler {
     @Override
     public final void onFrame(Link from, DirectBuffer frame, int length) {
         heardNs = parts.loop().nanoTime();
+        frameNs = heardNs;
         if (!ReplicaFrames.isWellFormed(frame, headerIn)) {
             parts.loop().log("drops its call to " + peer + ", which sent a malformed frame");
             end();

@@ -157,6 +157,14 @@ public final class SequencerView {
         });
     }
 
+    /** Tells this thread {@link Replication#hasBeenLinkedTo}. */
+    public void askWhetherLinked(Site peer, long periodNs, Consumer<Boolean> then) {
+        news.post(() -> {
+            boolean isLinked = replication.hasBeenLinkedTo(peer, periodNs);
+            otherEnd.tell(stage -> then.accept(isLinked));
+        });
+    }
+
     void answer(long ticket, IdState own, IdState ref) {
         MutableDirectBuffer message = news.claim(ANSWER_LENGTH);
         message.putLong(0, ticket);

@@ -56,7 +56,7 @@ public final class InboundLink implements LinkHandler {
             Census census) {}
 
     private static final long MAX_SILENCE_NS = 5_000_000_000L;
-    /** A caller that pings does so at least twice a second. Closing tells a gateway that the way here is cut. */
+    /** A gateway pings at least twice a second. Closing tells it that the way here is cut. */
     private static final long MAX_SILENCE_AFTER_PING_NS = 1_200_000_000;
 
     private static final int MAX_BACKLOG = 256 << 20;
@@ -77,7 +77,7 @@ public final class InboundLink implements LinkHandler {
     private boolean closed;
     private int level = Integer.MAX_VALUE;
     private long heardNs;
-    private long maxSilenceNs = MAX_SILENCE_NS;
+    private boolean pings;
     private boolean statusDue;
     private boolean rests;
     // These are set by a GatewayLink.
@@ -102,7 +102,7 @@ public final class InboundLink implements LinkHandler {
 
     /** Whether a gateway or feed node is keeping this link up. */
     boolean isLiveGateway() {
-        return maxSilenceNs == MAX_SILENCE_AFTER_PING_NS && (link.isFrom(Role.GATEWAY) || link.isFrom(Role.FEED));
+        return pings && (link.isFrom(Role.GATEWAY) || link.isFrom(Role.FEED));
     }
 
     /** The highest feature level that the other end knows. */
@@ -147,7 +147,7 @@ public final class InboundLink implements LinkHandler {
     /** Returns whether it needs the next turn too. */
     boolean work(long nowNs, long ownPauseNs) {
         heardNs += ownPauseNs;
-        if (nowNs - heardNs > maxSilenceNs
+        if (nowNs - heardNs > (pings && identified ? MAX_SILENCE_AFTER_PING_NS : MAX_SILENCE_NS)
                 || link.backlog() > MAX_BACKLOG
                 || level < desk.replication.levels().inForce()) {
             link.close();
@@ -289,7 +289,7 @@ public final class InboundLink implements LinkHandler {
                     statusDue = true;
                     onChanged.run();
                 }
-                maxSilenceNs = MAX_SILENCE_AFTER_PING_NS;
+                pings = true;
                 transit.measure(request.as(ping).sentNs(), heardNs);
                 if (ping.aheadNs() != PingDecoder.aheadNsNullValue()) {
                     transit.bound(ping.aheadNs(), heardNs);

@@ -187,7 +187,7 @@ public final class Queries {
             query.onFailed(RejectCause.UNREACHABLE);
         } else if (query.state == Query.State.PAUSED) {
             askForMore(query);
-        } else if (clock.nowNs() > query.dueNs || busyNs() > query.answerByNs) {
+        } else if ((clock.nowNs() > query.dueNs && !replica.isBringingBacklog()) || busyNs() > query.answerByNs) {
             endView(query);
             query.onFailed(RejectCause.OVERLOAD);
         }

@@ -24,6 +24,9 @@ public final class ReplicaLink {
 
     public long trailsWholeFrom;
 
+    /** The journal that it knows of and has not matched. */
+    long lagBytes;
+
     long statusNs;
     public int directoryVersion;
     /** Of the {@link EventFilter} that its events now obey. */
@@ -62,6 +65,11 @@ public final class ReplicaLink {
         return socket.rests()
                 || (requests.isOpen()
                         && clock.since(isUnheard ? answeredNs : socket.heardNs()) <= clock.timeoutNs() * 3 / 2);
+    }
+
+    /** Whether answers may be waiting behind what a slow network is still bringing. */
+    public boolean isBringingBacklog() {
+        return clock.since(socket.backlogCameNs()) < 4 * clock.timeoutNs();
     }
 
     public boolean isServing() {
@@ -125,6 +133,7 @@ public final class ReplicaLink {
         epoch = status.epoch();
         position = status.position();
         historyOffset = status.historyOffset();
+        lagBytes = status.lagBytes();
         trailsWholeFrom = status.trailsWholeFrom();
         statusNs = clock.nowNs();
         isUnheard = status.silenceNs() > 2 * socket.pingIntervalNs;

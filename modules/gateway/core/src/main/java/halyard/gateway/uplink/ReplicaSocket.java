@@ -52,6 +52,8 @@ final class ReplicaSocket implements LinkHandler {
     private @Nullable Reader reader;
     private @Nullable Link link;
     private long heardNs;
+    private long noticedNs;
+    private long backlogCameNs;
     /** On the loop's own clock, since a replica counts this gateway's long turns as silence. */
     private long nextPingNs;
     /** How far the replica's clock is ahead of this loop's, at least. */
@@ -78,9 +80,14 @@ final class ReplicaSocket implements LinkHandler {
         reader = own;
     }
 
-    /** When its last frame came, on the {@link AwakeClock}. */
+    /** When its last frame, or part of a slow one, came, on the {@link AwakeClock}. */
     long heardNs() {
         return heardNs;
+    }
+
+    /** When bytes last came that its frames had to wait for. */
+    long backlogCameNs() {
+        return backlogCameNs;
     }
 
     /** Whether it gets a status only for each of its rare pings, or for a change. */
@@ -106,12 +113,22 @@ final class ReplicaSocket implements LinkHandler {
             dials.work(clock.nowNs());
             return clock.tickNs();
         }
+        noticeBytes(link.lastByteNs());
         if (clock.since(heardNs) > 5 * clock.timeoutNs() + (rests ? RESTING_PING_INTERVAL_NS : 0)) {
             drop(SILENT);
         } else if (clock.turnNs() >= nextPingNs) {
             ping();
         }
         return Math.max(0, nextPingNs - clock.turnNs());
+    }
+
+    /** On a slow network one frame can take many timeouts. Whatever was given up for that would only be sent again. */
+    private void noticeBytes(long cameNs) {
+        if (cameNs > noticedNs && clock.since(heardNs) > clock.timeoutNs() / 2) {
+            heardNs = clock.nowNs();
+            backlogCameNs = heardNs;
+        }
+        noticedNs = cameNs;
     }
 
     /** A status has shown the replica's clock. */

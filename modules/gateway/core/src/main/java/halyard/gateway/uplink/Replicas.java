@@ -18,6 +18,7 @@ public final class Replicas {
     private static final long LONGEST_STATUS_TRIP_MICROS = 2_000_000;
 
     private static final long TAKEOVER_NS = 1_000_000_000;
+    private static final long SHORT_STRETCH_BYTES = 64 << 10;
 
     private final CoreLinks core;
     private final Geography geography;
@@ -35,6 +36,7 @@ public final class Replicas {
     private final KnownDefinitions knownDefinitions = new KnownDefinitions();
     private final EnumSet<Site> followed = EnumSet.noneOf(Site.class);
     private boolean streamIsBehind;
+    private boolean leavesWay;
     private boolean barsLookups;
     private @Nullable ReplicaLink primary;
     private @Nullable ReplicaLink source;
@@ -46,6 +48,9 @@ public final class Replicas {
     private long rejoinedAt;
 
     private long absenceNs;
+
+    /** When another site last came into reach, after none had been. */
+    private long rejoinedNs = Long.MAX_VALUE;
 
     public Replicas(CoreLinks core, int shard, EventFilter eventFilter, ReplicaListener listener) {
         Context context = core.context;
@@ -278,7 +283,10 @@ public final class Replicas {
                 && link.statusNs - hadPrimaryNs > 3 * clock.timeoutNs();
     }
 
-    /** Statuses cost both ends a wake-up, so while all is well, cores without sessions leave them to the first. */
+    /**
+     * Statuses cost both ends a wake-up, so while all is well, cores without sessions leave them to the first. They
+     * also cost bandwidth, which a replica that acks wait for needs.
+     */
     private void reviewRest() {
         boolean isWell = links[0].equals(source) && isCurrent();
         Uplink uplink = core.uplink;
@@ -287,7 +295,11 @@ public final class Replicas {
         int heard = 0;
         for (ReplicaLink link : links) {
             int bit = 1 << link.site.ordinal();
-            link.review(isWell && !core.hasSessions() && !isFirst, (heardByFirst & bit) != 0);
+            if (leavesWay && primary == null && !link.equals(links[0])) {
+                link.socket.setRests(link.isHeard());
+            } else {
+                link.review(isWell && !core.hasSessions() && !isFirst, (heardByFirst & bit) != 0);
+            }
             heard |= isWell && link.isHeard() ? bit : 0;
         }
         if (isFirst) {
@@ -354,6 +366,15 @@ public final class Replicas {
                 best = links[i];
             }
         }
+        if (links[1].isServing() || links[2].isServing()) {
+            rejoinedNs = Math.min(rejoinedNs, clock.nowNs());
+        } else if (!links[1].requests.isOpen() && !links[2].requests.isOpen()) {
+            rejoinedNs = Long.MAX_VALUE;
+        }
+        leavesWay = best != null && leavesWayToOwnReplica(best);
+        if (leavesWay) {
+            best = links[0].isServing() ? links[0] : null;
+        }
         if (!Objects.equals(best, source)) {
             log(best == null ? "no replica to follow" : "following " + best.site);
             if (source != null) {
@@ -366,6 +387,21 @@ public final class Replicas {
                 best.requests.follow(listener.streamOffset(), knownDefinitions.hash());
             }
         }
+    }
+
+    /**
+     * Acks wait for this site's replica to copy what it missed. Reading the same from afar would take the way's bandwidth
+     * from that, to no end. The replica's own link may be a little later than the gateway's.
+     */
+    private boolean leavesWayToOwnReplica(ReplicaLink ahead) {
+        ReplicaLink own = links[0];
+        boolean isNew = clock.since(rejoinedNs) < 8 * clock.timeoutNs();
+        boolean isPair = !links[1].isServing() || !links[2].isServing();
+        return ((primary == null && own.lagBytes > 0) || (isNew && isPair))
+                && !ahead.equals(own)
+                && ahead.historyOffset - listener.streamOffset() > SHORT_STRETCH_BYTES
+                && own.isHeard()
+                && own.phase != Phase.DIVERGED;
     }
 
     private void log(String choice) {
