@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
  * runs unchanged in the simulator.
  *
  * <p>A turn delivers what has arrived (frames, link changes, finished worker tasks), runs the {@link Duty}, and flushes
- * every link. Only {@link #wake} may be called from another thread. An exception from any callback or task stops the
+ * every link. Only {@link #wake} and {@link #nanoTime} may be called from another thread. An exception from any callback or task stops the
  * loop for good, because half-applied work must not go on.
  */
 public interface Loop {

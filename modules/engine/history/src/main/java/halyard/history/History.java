@@ -242,7 +242,12 @@ public final class History implements AutoCloseable {
 
     /** Hits are confirmed against the whole ID in the log. */
     public IdState lookUp(int account, int instrument, ClientId id) {
-        return index.stateOf(account, instrument, id);
+        return index.stateOf(account, instrument, id, IdIndex.Need.STATE);
+    }
+
+    /** The same for a caller that follows a hit with {@link #readAction}. One trip to the disk then serves both. */
+    public IdState lookUpToRepeat(int account, int instrument, ClientId id) {
+        return index.stateOf(account, instrument, id, IdIndex.Need.STATE_AND_GROUP);
     }
 
     /** Changes whenever an answer that was pending may now succeed. */

@@ -8,6 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds IDs: in the tail's tables, or else on disk, unless the ranges or the filter rule that out. */
 final class IdIndex {
+    /** What a lookup is for. */
+    enum Need {
+        STATE,
+        /** The action's group will be asked for next, if there is one. */
+        STATE_AND_GROUP,
+        /** The action must be found, even if the order's ending shows that there is one. */
+        ACTION
+    }
+
     static final int MAX_PREFETCHED = 64;
 
     final Landmarks landmarks;
@@ -172,9 +181,9 @@ final class IdIndex {
         return probes.within(limit, question);
     }
 
-    IdState stateOf(int account, int instrument, ClientId id) {
+    IdState stateOf(int account, int instrument, ClientId id, Need need) {
         finishPrefetches();
-        Findings findings = find(account, instrument, id, hasher.hash(account, instrument, id), false);
+        Findings findings = find(account, instrument, id, hasher.hash(account, instrument, id), need);
         return findings == null ? IdState.PENDING : findings.state();
     }
 
@@ -182,7 +191,7 @@ final class IdIndex {
     @Nullable
     Findings find(int account, int instrument, ClientId id) {
         finishPrefetches();
-        return find(account, instrument, id, hasher.hash(account, instrument, id), true);
+        return find(account, instrument, id, hasher.hash(account, instrument, id), Need.ACTION);
     }
 
     private void finishPrefetches() {
@@ -194,7 +203,7 @@ final class IdIndex {
         prefetchedCount = 0;
     }
 
-    private @Nullable Findings find(int account, int instrument, ClientId id, long hash, boolean needsAction) {
+    private @Nullable Findings find(int account, int instrument, ClientId id, long hash, Need need) {
         boolean mayBeInRuns = indexer.mayHold(hash, account, instrument, id);
         if (!recent.mayHoldUnindexed(hash) && !mayBeInRuns) {
             return indexer.hasCaughtUp() ? nothing : null;
@@ -202,7 +211,7 @@ final class IdIndex {
         key.set(account, instrument, id, hash);
         inMemory.clear();
         recent.search(key, inMemory);
-        if (needsAction ? !inMemory.lacks(Place.ACTION) : inMemory.state() == IdState.SEQUENCED) {
+        if (need == Need.ACTION ? !inMemory.lacks(Place.ACTION) : inMemory.state() == IdState.SEQUENCED) {
             return inMemory;
         }
         if (!indexer.hasCaughtUp()) {
@@ -212,7 +221,7 @@ final class IdIndex {
         if (!mayBeInRuns || !inMemory.lacks(Place.RESERVATION)) {
             return inMemory;
         }
-        Probe probe = probes.ask(key, inMemory, indexer.searchEnd(key));
+        Probe probe = probes.ask(key, inMemory, indexer.searchEnd(key), need == Need.STATE_AND_GROUP);
         return probe == null ? null : probe.findings;
     }
 
@@ -237,7 +246,7 @@ final class IdIndex {
             awaitsEndOfGroup |= !whole;
             return whole;
         }
-        Probe probe = probes.ask(key, inMemory, indexer.searchEnd(key));
+        Probe probe = probes.ask(key, inMemory, indexer.searchEnd(key), true);
         return probe != null && probes.readGroup(probe, out);
     }
 

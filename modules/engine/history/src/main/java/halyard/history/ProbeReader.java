@@ -84,6 +84,7 @@ final class ProbeReader {
         for (int i = 0; i < batch.size(); i++) {
             Search search = batch.get(i);
             search.damage = null;
+            long beganNs = storage.loop.nanoTime();
             try {
                 if (search.groupPlace >= 0) {
                     readGroup(search, search.groupPlace, durableEnd);
@@ -93,6 +94,7 @@ final class ProbeReader {
             } catch (DamageException e) {
                 search.damage = e;
             }
+            search.tookNs = storage.loop.nanoTime() - beganNs;
         }
         files.close();
     }
@@ -113,8 +115,8 @@ final class ProbeReader {
         for (int i = slices.files().size() - 1; i >= 0; i--) {
             searchRun(search, slices.files().get(i));
         }
-        if (readsArchive && !search.findings.lacks(Place.ACTION)) {
-            // Its block is at hand, and most groups end in it. That spares a repeat its second trip to the archive.
+        if ((readsArchive || search.wantsGroup) && !search.findings.lacks(Place.ACTION)) {
+            // Its block is at hand, and most groups end in it. That spares a repeat its second trip.
             long place = search.findings.actionPlace();
             readGroup(search, place, Place.blockOffset(place) + 1);
         }

@@ -17,6 +17,11 @@ final class Probes {
     private static final int READERS = 64;
 
     private static final int MAX_BATCH = 8;
+    /** Waking a thread costs as much as a search that the file cache answers, so it is given this much work. */
+    private static final long WORK_OF_A_WAKE_NS = 200_000;
+
+    private static final int MAX_QUICK_BATCH = 32;
+    private static final int SEARCHES_AVERAGED = 64;
     /** Short, so that the caller decides whose turn it is. */
     private static final int MAX_ARCHIVE_QUEUE = 16;
 
@@ -40,6 +45,8 @@ final class Probes {
     private long progress;
     private long started;
     private long futile;
+    /** How long a search has lately taken on the fast disk's threads. */
+    private long searchNs = WORK_OF_A_WAKE_NS;
 
     Probes(Storage storage, EventLog log, Runs runs) {
         this.storage = storage;
@@ -78,7 +85,7 @@ final class Probes {
 
     /** The key's probe, if it has searched the runs. Otherwise this starts the search, if there is room. */
     @Nullable
-    Probe ask(IdKey key, Findings inMemory, long searchEnd) {
+    Probe ask(IdKey key, Findings inMemory, long searchEnd, boolean wantsGroup) {
         Probe probe = table.find(key);
         if (probe == null && allowed != Reach.MEMORY) {
             probe = create(key, inMemory, searchEnd);
@@ -87,6 +94,9 @@ final class Probes {
             return null;
         }
         if (!probe.searched) {
+            if (!probe.isBusy()) {
+                probe.search.wantsGroup = wantsGroup;
+            }
             read(probe, -1);
             return null;
         }
@@ -211,13 +221,14 @@ final class Probes {
         archiveReader.offer(archiveQueue, MAX_BATCH, log.writer.durableEnd());
     }
 
-    /** A thread reads one page at a time, so none gets more searches than it must. */
+    /** A thread reads one page at a time, so none gets more searches than it must, unless they are quick. */
     private void shareOutQueue() {
         int idle = 0;
         for (ProbeReader reader : readers) {
             idle += reader.isIdle() ? 1 : 0;
         }
-        int each = Math.min(MAX_BATCH, (queue.size() - 1) / Math.max(1, idle) + 1);
+        int share = Math.min(MAX_BATCH, (queue.size() - 1) / Math.max(1, idle) + 1);
+        int each = (int) Math.max(share, Math.min(MAX_QUICK_BATCH, WORK_OF_A_WAKE_NS / Math.max(1, searchNs)));
         for (ProbeReader reader : readers) {
             reader.offer(queue, each, log.writer.durableEnd());
         }
@@ -245,6 +256,7 @@ final class Probes {
     private void onRead(Search search) {
         search.probe.reading = false;
         reading--;
+        searchNs += (search.tookNs - searchNs) / SEARCHES_AVERAGED;
         settle(search);
     }
 

@@ -16,12 +16,16 @@ final class Search {
 
     /** The action whose group is to be read, or -1 to search the runs. */
     long groupPlace;
+    /** Whether a search of the runs also reads the group of the action that it finds. */
+    boolean wantsGroup;
     /** As much of that group as has been read. */
     @Nullable
     StoredAction group;
 
     boolean isGroupWhole;
     long beganAtRepairs;
+    /** Its latest stay on a helper thread. */
+    long tookNs;
 
     @Nullable
     DamageException damage;

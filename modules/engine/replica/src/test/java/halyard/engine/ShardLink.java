@@ -139,7 +139,7 @@ public final class ShardLink implements LinkHandler {
     final List<Boolean> verdicts = new ArrayList<>();
 
     /** The events of the last repeat. */
-    final List<@Nullable String> repeated = new ArrayList<>();
+    public final List<@Nullable String> repeated = new ArrayList<>();
 
     private final Set<Setting> told = new HashSet<>();
     private final TestShard shard;

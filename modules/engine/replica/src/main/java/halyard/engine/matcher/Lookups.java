@@ -200,17 +200,20 @@ final class Lookups {
                 return sendStored(question, replies);
             }
         }
-        IdState own = history.lookUp(action.account, action.instrument, action.clientId);
+        IdState own = history.lookUpToRepeat(action.account, action.instrument, action.clientId);
         question.own = own;
         if (own == IdState.SEQUENCED) {
             releaseTicket(question);
             return repeat(question);
         }
+        if (own == IdState.PENDING) {
+            return false; // A repeat needs no word on the ID that it names.
+        }
         if (question.ticket == Question.NO_TICKET) {
-            return own != IdState.PENDING && reject(question, question.missCause);
+            return reject(question, question.missCause);
         }
         IdState ref = question.refIsSequenced ? IdState.SEQUENCED : lookUpRef(question);
-        if (own == IdState.PENDING || ref == IdState.PENDING) {
+        if (ref == IdState.PENDING) {
             return false;
         }
         sequencer.answer(question.ticket, own, ref);

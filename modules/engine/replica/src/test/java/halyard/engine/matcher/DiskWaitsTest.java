@@ -57,6 +57,22 @@ class DiskWaitsTest {
     }
 
     @Test
+    void aResentCancelGoesToTheDiskOnce() {
+        trade(100, number -> cancel(LOUD, "later-" + (1000 + number), "ended-" + number));
+        trade(2000, number -> ended(LOUD, "later-" + (2000 + number)));
+        link.idle(5);
+        ShardReplica primary = shard.replicas.get(shard.primary().ordinal());
+        long before = primary.diskLookups();
+
+        IntStream.range(0, 100)
+                .forEach(number -> link.submit(cancel(LOUD, "later-" + (1000 + number), "ended-" + number)));
+        world.runFor(500 * MS);
+
+        assertThat(link.repeated).hasSize(100);
+        assertThat(primary.diskLookups() - before).isEqualTo(100);
+    }
+
+    @Test
     void cancelsOfEndedOrdersHoldUpNeitherTheirSessionsOrdersNorItsCancelsOfOpenOnes() {
         slow("probe", 2000 * MS);
         for (int i = 0; i < 3000; i++) {
