@@ -2,6 +2,7 @@ package halyard.engine.matcher;
 
 import halyard.history.History;
 import halyard.history.Reach;
+import halyard.runtime.FairShare;
 import halyard.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whose lookups go to the disk, and whose to the archive, and sees that each ends before its gateway stops
- * waiting. Firms take turns at each. A firm may have only as many reading, or waiting in one rank, as places are still free.
+ * waiting. Firms take turns at each. Each gets its {@link FairShare} of the places to read, and of those to wait in each rank.
  *
  * <p>No more are read at once than the disk answers within a few milliseconds, so that a cancel finds no long queue there.
  */
@@ -157,7 +158,7 @@ final class DiskWaits {
         void add(DiskWait wait, long nowNs) {
             Line line = lineOf(wait);
             ArrayDeque<DiskWait> queue = line.of(wait.rank);
-            if (queue.size() >= maxWaiting - waiting) {
+            if (!FairShare.hasRoom(queue.size(), maxWaiting - waiting)) {
                 wait.giveUp();
                 return;
             }
@@ -194,7 +195,7 @@ final class DiskWaits {
                     continue;
                 }
                 lines.addLast(line);
-                if (line.reading(urgent) >= places - reading.size()) {
+                if (!FairShare.hasRoom(line.reading(urgent), places - reading.size())) {
                     passed++;
                     continue;
                 }

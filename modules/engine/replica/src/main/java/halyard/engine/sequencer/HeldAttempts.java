@@ -2,10 +2,10 @@ package halyard.engine.sequencer;
 
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
+import halyard.runtime.FairShare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,7 @@ final class HeldAttempts {
 
     private static final int SLOT_BITS = 24;
 
-    /** A firm alone may take three quarters. */
-    private static final int FIRM_MULTIPLE = 3;
+    private static final int MOST_OF_A_QUIET_SESSION = 32;
 
     private final int capacity;
     private final Int2ObjectHashMap<ArrayDeque<Attempt>> bySession = new Int2ObjectHashMap<>();
@@ -33,11 +32,12 @@ final class HeldAttempts {
     private final List<Attempt> slots = new ArrayList<>();
     private final ArrayDeque<Attempt> free = new ArrayDeque<>();
     private final IntArrayList sessions = new IntArrayList();
-    private final Int2IntCounterMap countsByFirm = new Int2IntCounterMap(0);
+    private final FairShare places;
     private int rounds;
 
     HeldAttempts(int capacity) {
         this.capacity = capacity;
+        places = new FairShare(capacity);
     }
 
     boolean isEmpty() {
@@ -51,15 +51,12 @@ final class HeldAttempts {
         return queue == null ? null : queue.getFirst();
     }
 
-    /**
-     * New orders leave a quarter to cancels and reduces. A session may have only as many as are still free, and a firm a
-     * multiple of that, however many sessions it has.
-     */
+    /** New orders leave a quarter to cancels and reduces. */
     boolean hasRoomFor(Action action) {
         ArrayDeque<Attempt> queue = bySession.get(action.session);
-        int room = (action.kind.isUrgent() ? capacity : capacity - capacity / 4) - (slots.size() - free.size());
-        int roomOfFirm = FIRM_MULTIPLE * room - countsByFirm.get(SessionKey.firm(action.session));
-        return (queue == null ? 0 : queue.size()) < Math.min(room, roomOfFirm);
+        int room = places.free() - (action.kind.isUrgent() ? 0 : capacity / 4);
+        boolean isQuiet = queue == null || queue.size() <= Math.min(MOST_OF_A_QUIET_SESSION, capacity / 32);
+        return FairShare.hasRoom(places.heldBy(SessionKey.firm(action.session)), room, isQuiet);
     }
 
     /** Returns its copy, which has a ticket. */
@@ -71,7 +68,7 @@ final class HeldAttempts {
             slots.add(attempt);
         }
         attempt.set(original);
-        countsByFirm.incrementAndGet(SessionKey.firm(attempt.action.session));
+        places.take(SessionKey.firm(attempt.action.session));
         attempt.heldNs = nowNs;
         attempt.isHeld = true;
         attempt.isAsked = false;
@@ -116,7 +113,7 @@ final class HeldAttempts {
             if (!first.isHeld) {
                 first.ticket += 1L << SLOT_BITS;
                 free.addLast(first);
-                countsByFirm.decrementAndGet(SessionKey.firm(session));
+                places.release(SessionKey.firm(session));
             }
         }
         if (queue.isEmpty()) {

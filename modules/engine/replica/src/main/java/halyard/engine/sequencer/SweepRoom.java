@@ -6,6 +6,7 @@ import halyard.orders.FirmRequest;
 import halyard.orders.MarketControl;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
+import halyard.runtime.FairShare;
 import java.util.ArrayDeque;
 import org.agrona.collections.Int2IntCounterMap;
 
@@ -52,10 +53,9 @@ final class SweepRoom {
         }
     }
 
-    /** A firm may have only as many as are still free, so however many it sends, it leaves room for the others. */
     boolean admitsMassCancel(int firm) {
         int free = free(2);
-        return matcher.sweepsByFirm().getOrDefault(firm, 0) + unmatchedByFirm.get(firm) < free;
+        return FairShare.hasRoom(matcher.sweepsByFirm().getOrDefault(firm, 0) + unmatchedByFirm.get(firm), free);
     }
 
     boolean admitsDisconnect() {

@@ -1,35 +1,33 @@
 package halyard.gateway.base;
 
-import org.agrona.collections.Int2IntCounterMap;
+import halyard.runtime.FairShare;
 
 /**
- * A limit by which no firm can shut others out. Beyond it lie a quarter as many places again, for firms that have fewer
- * than are still free. Safe from any thread, though each of them may take the last place.
+ * A limit by which no firm can shut others out. Beyond it lie a quarter as many places again, of which each firm gets its
+ * {@link FairShare}. Safe from any thread, though each of them may take the last place.
  */
 public final class FairPlaces {
     private final int capacity;
-    private final Int2IntCounterMap takenByFirm = new Int2IntCounterMap(0);
-    private int taken;
+    private final FairShare places;
 
     public FairPlaces(int capacity) {
         this.capacity = capacity;
+        places = new FairShare(capacity + capacity / 4);
     }
 
     public synchronized boolean hasRoomFor(int firm) {
-        return taken < capacity || takenByFirm.get(firm) < capacity + capacity / 4 - taken;
+        return places.taken() < capacity || places.hasRoomFor(firm);
     }
 
     public synchronized void take(int firm) {
-        taken++;
-        takenByFirm.incrementAndGet(firm);
+        places.take(firm);
     }
 
     public synchronized void release(int firm) {
-        taken--;
-        takenByFirm.decrementAndGet(firm);
+        places.release(firm);
     }
 
     public synchronized int taken() {
-        return taken;
+        return places.taken();
     }
 }

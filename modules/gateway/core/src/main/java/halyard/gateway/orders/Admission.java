@@ -99,7 +99,7 @@ final class Admission {
                 && isInTime(sender, action, deadline.expiryOf(action.kind) - nowNs)
                 && attempts.admits(sender, urgent);
         RejectCause ownFault = bar != null || withinRate ? bar : RejectCause.RATE_LIMIT;
-        if (!(admitted || (resubmission && attempts.admitsLookup(sender)))
+        if (!(admitted || (resubmission && attempts.admitsLookup(sender, urgent)))
                 || (resubmission && attempts.hasAttemptsAt(action, MAX_ATTEMPTS_AT_ONE_ACTION))) {
             router.rejects.reject(sender, request, action, ownFault != null ? ownFault : RejectCause.OVERLOAD);
             return;

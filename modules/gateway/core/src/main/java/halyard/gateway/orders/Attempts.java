@@ -50,8 +50,8 @@ final class Attempts {
         return quota.admits(sender, urgent);
     }
 
-    boolean admitsLookup(Sender sender) {
-        return quota.admitsLookup(sender);
+    boolean admitsLookup(Sender sender, boolean urgent) {
+        return quota.admitsLookup(sender, urgent);
     }
 
     boolean isQuiet(Sender sender) {

@@ -1,7 +1,7 @@
 package halyard.gateway.orders;
 
 import halyard.orders.SessionKey;
-import org.agrona.collections.Int2IntCounterMap;
+import halyard.runtime.FairShare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,26 +15,24 @@ final class LookupWindow {
     private static final int WHILE_SLOW = 2048;
     private static final int LEAST_OF_A_FIRM = 32;
 
-    private final Int2IntCounterMap openByFirm = new Int2IntCounterMap(0);
-    private int open;
+    private final FairShare places = new FairShare(WHILE_SLOW);
     /** Its wait stands for that of all. */
     private @Nullable Attempt timed;
 
     private long timedSinceNs;
 
-    /** While answers are slow, a firm may have only as many open as places are still free. */
+    /** While answers are slow, a firm gets only its share. More than all places may have been taken before that. */
     boolean hasRoomFor(Attempt attempt, long nowNs) {
         return attempt.isLookedUp
                 || timed == null
                 || nowNs - timedSinceNs < PROMPT_NS
-                || openByFirm.get(firmOf(attempt)) < Math.max(LEAST_OF_A_FIRM, WHILE_SLOW - open);
+                || FairShare.hasRoom(places.heldBy(firmOf(attempt)), Math.max(LEAST_OF_A_FIRM, places.free()));
     }
 
     void onSent(Attempt attempt, long nowNs) {
         if (!attempt.isLookedUp) {
             attempt.isLookedUp = true;
-            open++;
-            openByFirm.incrementAndGet(firmOf(attempt));
+            places.take(firmOf(attempt));
         }
         if (timed == null) {
             timed = attempt;
@@ -46,8 +44,7 @@ final class LookupWindow {
     void onEnded(Attempt attempt) {
         if (attempt.isLookedUp) {
             attempt.isLookedUp = false;
-            open--;
-            openByFirm.decrementAndGet(firmOf(attempt));
+            places.release(firmOf(attempt));
             timed = attempt.equals(timed) ? null : timed;
         }
     }

@@ -8,15 +8,15 @@ import halyard.gateway.uplink.Replicas;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
+import halyard.runtime.FairShare;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a shard's actions by their client IDs. To a replica these
  * are resubmissions. Their numbers are negative, which tells their answers from those for the {@link Router}.
- * Cancels may wait for them, so a firm may have only as many as places are still free.
+ * Cancels may wait for them, so a firm gets only its {@link FairShare} of the places.
  */
 final class Lookups {
 
@@ -25,12 +25,13 @@ final class Lookups {
     private final Context context;
     private final Replicas replicas;
     private final Map<Long, Asked> asked = new LinkedHashMap<>();
-    private final Int2IntCounterMap askedByFirm = new Int2IntCounterMap(0);
+    private final FairShare places;
     private long lastNumber = -1;
 
     Lookups(Context context, Replicas replicas) {
         this.context = context;
         this.replicas = replicas;
+        places = new FairShare(context.settings().queries());
     }
 
     static boolean owns(long number) {
@@ -73,7 +74,7 @@ final class Lookups {
     private @Nullable Asked take(long number) {
         Asked answered = asked.remove(number);
         if (answered != null) {
-            askedByFirm.decrementAndGet(firmOf(answered.attempt));
+            places.release(firmOf(answered.attempt));
         }
         return answered;
     }
@@ -86,7 +87,7 @@ final class Lookups {
         boolean lost = waiting.link.reconnects != waiting.reconnects || !waiting.link.isServing();
         boolean late = context.clock().busyNs() > waiting.attempt.answerByNs;
         if (lost || late) {
-            askedByFirm.decrementAndGet(firmOf(waiting.attempt));
+            places.release(firmOf(waiting.attempt));
             waiting.listener.onFailed(lost ? replicas.absenceCause() : RejectCause.OVERLOAD);
         }
         return lost || late;
@@ -106,13 +107,13 @@ final class Lookups {
             listener.onFailed(replicas.absenceCause());
             return false;
         }
-        if (askedByFirm.get(firmOf(attempt)) >= context.settings().queries() - asked.size()
+        if (!places.hasRoomFor(firmOf(attempt))
                 || link.requests.backlog() > context.settings().replicaBacklogBytes()) {
             listener.onFailed(RejectCause.OVERLOAD);
             return false;
         }
         attempt.number = --lastNumber;
-        askedByFirm.incrementAndGet(firmOf(attempt));
+        places.take(firmOf(attempt));
         asked.put(attempt.number, new Asked(attempt, listener, link, link.reconnects));
         link.requests.submit(attempt, context.loop().nanoTime());
         return true;

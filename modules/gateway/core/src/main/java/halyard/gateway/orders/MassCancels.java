@@ -12,6 +12,7 @@ import halyard.orders.Generation;
 import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
+import halyard.runtime.FairShare;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -110,10 +111,10 @@ final class MassCancels {
         return number < FIRST_NUMBER / 2;
     }
 
-    /** A firm may have only as many as are still free. */
     boolean admits(Sender sender) {
         int free = MAX_PENDING - parts.size();
-        return sender.pendingMassCancels < MAX_OF_A_SESSION && (parts.size() < free || countOf(sender.firmId()) < free);
+        return sender.pendingMassCancels < MAX_OF_A_SESSION
+                && (parts.size() < free || FairShare.hasRoom(countOf(sender.firmId()), free));
     }
 
     private long countOf(int firm) {

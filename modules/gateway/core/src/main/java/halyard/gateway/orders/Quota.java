@@ -1,6 +1,7 @@
 package halyard.gateway.orders;
 
 import halyard.gateway.base.CoreLimits;
+import halyard.runtime.FairShare;
 import halyard.runtime.SharedBudget;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -38,19 +39,21 @@ final class Quota {
     }
 
     /**
-     * New orders leave a quarter of the places to cancels and reduces. A firm may have only as many of a kind as places
-     * are still free, so however loud it is, it leaves room to others. Beyond that it may cancel each of its orders,
-     * and a quiet session of its own goes on.
+     * New orders leave a quarter of the places to cancels and reduces. A firm gets its {@link FairShare} of each kind,
+     * and beyond that may cancel each of its orders.
      */
     boolean admits(Sender sender, boolean urgent) {
         Share share = shareOf(sender);
         long room = urgent ? free() : Math.min(free(), capacity - capacity / 4 - orders.used());
-        return room > 0 && ((urgent ? share.urgent - share.orders : share.orders) < room || isQuiet(sender));
+        return FairShare.hasRoom(urgent ? share.urgent - share.orders : share.orders, room, isQuiet(sender));
     }
 
-    /** For a resubmission that is only looked up, when {@link #admits} says no. It leaves an eighth of the places. */
-    boolean admitsLookup(Sender sender) {
-        return shareOf(sender).orders < free() - capacity / 8;
+    /** For a resubmission that is only looked up. Loud sessions' orders leave an eighth of the places. */
+    boolean admitsLookup(Sender sender, boolean urgent) {
+        boolean isQuiet = isQuiet(sender);
+        return urgent
+                ? admits(sender, true)
+                : FairShare.hasRoom(shareOf(sender).orders, isQuiet ? free() : free() - capacity / 8, isQuiet);
     }
 
     boolean isQuiet(Sender sender) {

@@ -15,6 +15,7 @@ import halyard.orders.FirmRequest;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
+import halyard.runtime.FairShare;
 import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.FirstIdDecoder;
@@ -78,7 +79,7 @@ public final class Queries {
     public boolean admits(int firm) {
         int held = queriesByFirm.get(firm);
         // Snapshots wait here without being admitted, so they may have taken every place.
-        return held == 0 || held < capacity - queries.size();
+        return held == 0 || FairShare.hasRoom(held, capacity - queries.size());
     }
 
     public long busyNs() {
@@ -162,7 +163,7 @@ public final class Queries {
     }
 
     private boolean hasRoomForView(int firm) {
-        return viewsByFirm.get(firm) < Math.min(MAX_VIEWS_OF_A_FIRM, MAX_OPEN_VIEWS - openViews);
+        return FairShare.hasRoom(viewsByFirm.get(firm), Math.min(MAX_VIEWS_OF_A_FIRM, MAX_OPEN_VIEWS - openViews));
     }
 
     private void countView(Query view, int change) {

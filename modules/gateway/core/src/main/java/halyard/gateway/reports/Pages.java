@@ -7,11 +7,11 @@ import halyard.gateway.queries.Query;
 import halyard.gateway.uplink.ReplicaRequests;
 import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
+import halyard.runtime.FairShare;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Fetches pages of older history from a replica, each with the topics of one replay. A firm may have only as many as places
@@ -29,9 +29,8 @@ final class Pages {
     /** They failed or brought nothing, and keep their places for a moment. */
     private final ArrayDeque<Fetch> resting = new ArrayDeque<>();
 
-    private final Int2IntCounterMap heldByFirm = new Int2IntCounterMap(0);
+    private final FairShare places = new FairShare(MAX_PAGES);
     private final ArrayDeque<ExpandableArrayBuffer> spareBuffers = new ArrayDeque<>();
-    private int held;
 
     /** {@code onEnded} gets back each replay that was {@linkplain #fetchFor given}, with a page or without. */
     Pages(AwakeClock clock, Queries queries, Scan live, Consumer<Replay> onEnded, Consumer<Replay> onFailed) {
@@ -51,8 +50,7 @@ final class Pages {
         if (replay.page != null) {
             spareBuffers.add(replay.page.buffer);
             replay.page = null;
-            heldByFirm.decrementAndGet(replay.firm);
-            held--;
+            places.release(replay.firm);
         }
     }
 
@@ -62,14 +60,13 @@ final class Pages {
             release(replay);
             onEnded.accept(replay);
         }
-        while (held < MAX_PAGES) {
-            Replay replay = waiting.poll(firm -> heldByFirm.get(firm) < MAX_PAGES - held);
+        while (places.free() > 0) {
+            Replay replay = waiting.poll(places::hasRoomFor);
             if (replay == null) {
                 return;
             }
             if (!replay.isEmpty()) {
-                heldByFirm.incrementAndGet(replay.firm);
-                held++;
+                places.take(replay.firm);
                 replay.page =
                         new Replay.Page(spareBuffers.isEmpty() ? new ExpandableArrayBuffer() : spareBuffers.remove());
                 queries.start(new Fetch(replay, replay.page));
