@@ -260,7 +260,11 @@ final class Lookups {
             return false;
         }
         if (!wanted || (backedUp && stored.length > SHORT_REPEAT_BYTES)) {
-            return reject(question, RejectCause.OVERLOAD);
+            if (MassCancel.isStandIn(action)) {
+                return reject(question, RejectCause.OVERLOAD); // Its gateway then sends it again.
+            }
+            replies.undecided(question.number);
+            return end(question);
         }
         return sendStored(question, replies);
     }
@@ -304,7 +308,7 @@ final class Lookups {
             Replies replies = repliesByLink.apply(link);
             if (ticket != NO_TICKET) {
                 sequencer.answer(ticket, own, IdState.PENDING);
-            } else if (replies != null && !action.kind.isUrgent()) {
+            } else if (replies != null) {
                 replies.undecided(number);
             }
             end(this);

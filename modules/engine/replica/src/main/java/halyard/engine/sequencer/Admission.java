@@ -264,26 +264,33 @@ public final class Admission implements MatcherView.Answers {
         attempt.onRefused();
         if (attempt.resubmission && matcher.isServing(replication)) {
             lookUp(attempt, cause);
+        } else if (attempt.resubmission && cause == RejectCause.OVERLOAD) {
+            refuseUnseen(attempt);
         } else {
             attempt.reject(cause);
         }
     }
 
-    /** A resubmission that may have an outcome gets no reject, so that its gateway answers "unknown". */
     private void refuseUnanswered(Attempt attempt, IdState own) {
         if (!attempt.resubmission || own != IdState.PENDING) {
             attempt.reject(RejectCause.OVERLOAD);
         } else if (!refuseIfDue(attempt)) {
-            attempt.onRefused();
-            if (!attempt.action.kind.isUrgent()) {
-                attempt.from.direct.undecided(attempt.number);
-            }
+            attempt.leaveUndecided();
+        }
+    }
+
+    /** Its ID can't be looked up. A mass cancel's gateway sends it again after a reject. */
+    private static void refuseUnseen(Attempt attempt) {
+        if (MassCancel.isStandIn(attempt.action)) {
+            attempt.reject(RejectCause.OVERLOAD);
+        } else {
+            attempt.leaveUndecided();
         }
     }
 
     private void lookUp(Attempt attempt, RejectCause missCause) {
         if (!matcher.takesQuestionAbout(attempt.action)) {
-            attempt.reject(RejectCause.OVERLOAD);
+            refuseUnseen(attempt);
         } else if (sequencer.isReady() && mustAwaitFirst(attempt)) {
             matcher.question(attempt, Question.NO_TICKET, sequencer.end(), RejectCause.EPOCH_ENDED);
         } else {

@@ -112,6 +112,12 @@ public final class Attempt {
         }
     }
 
+    /** It is not sequenced, but its ID may have an outcome. So it gets no reject, and its gateway answers "unknown". */
+    void leaveUndecided() {
+        onRefused();
+        from.direct.undecided(number);
+    }
+
     void reject(RejectCause cause) {
         onRefused();
         from.direct.reject(number, cause);

@@ -101,7 +101,8 @@ final class Admission {
         RejectCause ownFault = bar != null || withinRate ? bar : RejectCause.RATE_LIMIT;
         if (!(admitted || (resubmission && attempts.admitsLookup(sender, urgent)))
                 || (resubmission && attempts.hasAttemptsAt(action, MAX_ATTEMPTS_AT_ONE_ACTION))) {
-            router.rejects.reject(sender, request, action, ownFault != null ? ownFault : RejectCause.OVERLOAD);
+            router.rejects.reject(
+                    sender, request, action, resubmission, ownFault != null ? ownFault : RejectCause.OVERLOAD);
             return;
         }
         Attempt attempt = attempts.blank();

@@ -47,6 +47,9 @@ final class Attempt extends Lane.Entry {
     /** Why it was only looked up. */
     RejectCause lookupCause = RejectCause.OVERLOAD;
 
+    /** The primary has said that its ID has no outcome. */
+    boolean isMissed;
+
     // For the LookupWindow.
     boolean isLookedUp;
 
@@ -77,6 +80,7 @@ final class Attempt extends Lane.Entry {
         sender = null;
         naming = null;
         resubmission = false;
+        isMissed = false;
         awaitedLoans = 0;
         doubtfulEpoch = 0;
     }

@@ -35,6 +35,7 @@ final class Rejects {
     /** Only the primary's miss counts, since a backup may be lagging. A cancel goes on to the primary anyway. */
     void onMiss(Attempt attempt, ReplicaLink from) {
         ReplicaLink primary = replicas.primary();
+        attempt.isMissed |= from.equals(primary);
         if (attempt.action.kind != ActionKind.CANCEL
                 && primary != null
                 && !primary.equals(from)
@@ -42,6 +43,15 @@ final class Rejects {
             dispatch.send(attempt, primary, Attempt.LOOKUP);
         } else {
             holdOrReject(attempt, causeOfUnsent(attempt));
+        }
+    }
+
+    /** A replica has no word on its ID. A cancel that was only looked up goes on to the primary all the same. */
+    void onUndecided(Attempt attempt) {
+        if (attempt.state == Attempt.State.LOOKING_UP) {
+            holdOrReject(attempt, causeOfUnsent(attempt));
+        } else if (attempt.state == Attempt.State.SENT) {
+            giveUp(attempt);
         }
     }
 
@@ -55,12 +65,15 @@ final class Rejects {
     }
 
     void reject(Attempt attempt, RejectCause cause) {
-        reject(attempt.owner(), attempt.request, attempt.action, cause);
+        reject(attempt.owner(), attempt.request, attempt.action, attempt.resubmission && !attempt.isMissed, cause);
         dispatch.forget(attempt);
     }
 
-    void reject(Sender sender, long request, Action action, RejectCause cause) {
-        if (cause == RejectCause.OVERLOAD && !action.kind.isUrgent()) {
+    /** A reject that blames load would pass for the primary's word that a resubmission's ID has no outcome. */
+    void reject(Sender sender, long request, Action action, boolean mayHaveOutcome, RejectCause cause) {
+        if (mayHaveOutcome && (cause == RejectCause.OVERLOAD || cause == RejectCause.RATE_LIMIT)) {
+            sender.unknown(request);
+        } else if (cause == RejectCause.OVERLOAD && !action.kind.isUrgent()) {
             sender.shed(request);
         } else {
             sender.reject(request, cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
@@ -69,7 +82,7 @@ final class Rejects {
 
     /** Its time is up. */
     void giveUp(Attempt attempt) {
-        if (!attempt.mayBeSequenced() && !wouldShedUnseen(attempt)) {
+        if (!attempt.mayBeSequenced()) {
             reject(attempt, causeOfUnsent(attempt));
         } else {
             attempt.owner().unknown(attempt.request);
@@ -91,13 +104,6 @@ final class Rejects {
             return attempt.lookupCause;
         }
         return attempt.arrivedNs <= lackedPrimaryNs ? RejectCause.NO_PRIMARY : RejectCause.OVERLOAD;
-    }
-
-    /** Whether its own ID's lookup is still out, and a reject would blame load. That would pass for a miss. */
-    private boolean wouldShedUnseen(Attempt attempt) {
-        RejectCause cause = causeOfUnsent(attempt);
-        return attempt.state == Attempt.State.LOOKING_UP
-                && (cause == RejectCause.OVERLOAD || cause == RejectCause.RATE_LIMIT);
     }
 
     void onNoPrimary() {

@@ -95,6 +95,7 @@ final class Router {
         if (attempt.doubtfulEpoch != 0) {
             awaitFirstSending(attempt);
         } else if (attempt.awaitedLoans > 0) {
+            attempt.isMissed = true;
             attempt.state = Attempt.State.IN_LINE;
         } else if (attempt.state == Attempt.State.LOOKING_UP) {
             rejects.onMiss(attempt, from);
@@ -105,6 +106,7 @@ final class Router {
             }
             onLostWithPrimary(attempt, cause);
         } else {
+            attempt.isMissed = true;
             rejects.reject(attempt, cause);
         }
         serveBacklog();
@@ -112,8 +114,8 @@ final class Router {
 
     void onUndecided(long number) {
         Attempt attempt = attempts.find(number);
-        if (attempt != null && (attempt.state == Attempt.State.SENT || attempt.state == Attempt.State.LOOKING_UP)) {
-            rejects.giveUp(attempt);
+        if (attempt != null) {
+            rejects.onUndecided(attempt);
         }
     }
 

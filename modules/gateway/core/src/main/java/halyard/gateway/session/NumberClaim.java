@@ -4,7 +4,6 @@ import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.Caller;
 import halyard.gateway.base.Context;
 import halyard.gateway.base.EndCause;
-import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import java.util.ArrayDeque;
 
@@ -40,12 +39,9 @@ final class NumberClaim {
         ownText = Integer.toString(number);
     }
 
-    void hold(long request, Runnable send) {
-        if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Waiting(request, clock.nowNs(), send));
-        } else {
-            caller.reject(request, RejectCause.OVERLOAD, null);
-        }
+    /** Returns whether there was room. */
+    boolean hold(long request, Runnable send) {
+        return waiting.size() < MAX_WAITING && waiting.add(new Waiting(request, clock.nowNs(), send));
     }
 
     /** Returns whether it is over. */

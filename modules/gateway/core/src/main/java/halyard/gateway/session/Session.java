@@ -161,7 +161,7 @@ public final class Session extends Sender implements OwnRequests {
     public void barrier(long request, int shard, Deadline deadline) {
         if (claim != null) {
             Deadline kept = deadline.copy();
-            claim.hold(request, () -> barrier(request, shard, kept));
+            hold(request, false, () -> barrier(request, shard, kept));
         } else {
             tenure.onUse();
             core.barriers().start(new Barriers.Party(asker, tenure, reports, client), request, shard, deadline);
@@ -207,7 +207,7 @@ public final class Session extends Sender implements OwnRequests {
         }
         if (is(WAITING)) {
             Deadline kept = deadline.copy();
-            hold(request, () -> massCancel(request, cancel, kept));
+            hold(request, false, () -> massCancel(request, cancel, kept));
             return;
         }
         if (!permissions.admitMassCancel(request, cancel, deadline)) {
@@ -338,7 +338,7 @@ public final class Session extends Sender implements OwnRequests {
             var copy = new Action();
             copy.set(action);
             Deadline kept = deadline.copy();
-            hold(request, () -> submitAny(request, copy, resubmission, kept, naming));
+            hold(request, resubmission, () -> submitAny(request, copy, resubmission, kept, naming));
         } else if (permissions.admitAction(request, action, deadline)) {
             tenure.onUse();
             sign(action).submit(this, request, action, resubmission, deadline, naming);
@@ -364,11 +364,12 @@ public final class Session extends Sender implements OwnRequests {
         client.onTick();
     }
 
-    private void hold(long request, Runnable send) {
-        if (claim != null) {
-            claim.hold(request, send);
-        } else {
-            start.keep(request, send);
+    private void hold(long request, boolean resubmission, Runnable send) {
+        boolean isHeld = claim != null ? claim.hold(request, send) : start.keep(send);
+        if (!isHeld && resubmission) {
+            unknown(request);
+        } else if (!isHeld) {
+            reject(request, RejectCause.OVERLOAD, null);
         }
     }
 

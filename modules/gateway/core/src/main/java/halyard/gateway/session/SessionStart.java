@@ -8,7 +8,6 @@ import halyard.gateway.reports.HeldStarts;
 import halyard.gateway.reports.Reader;
 import halyard.gateway.reports.SessionReports;
 import halyard.gateway.reports.ShardReports;
-import halyard.orders.RejectCause;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -83,13 +82,9 @@ public final class SessionStart implements HeldStarts.Hold {
         return caller.is(Caller.MAY_BE_REFUSED);
     }
 
-    /** Keeps an action while the logon {@link #mayBeRefused}. It is then sent, or with a refusal never. */
-    void keep(long request, Runnable send) {
-        if (waitingActions.size() < MAX_WAITING_ACTIONS) {
-            waitingActions.add(send);
-        } else {
-            caller.reject(request, RejectCause.OVERLOAD, null);
-        }
+    /** Keeps an action while the logon {@link #mayBeRefused}. It is then sent, or with a refusal never. Returns whether there was room. */
+    boolean keep(Runnable send) {
+        return waitingActions.size() < MAX_WAITING_ACTIONS && waitingActions.add(send);
     }
 
     /** A {@link FirstLogon} for the logon's answer, or nothing unless a shard starts from now. */

@@ -118,6 +118,15 @@ public final class Refusals {
         };
     }
 
+    /** For a request that the core has not seen. If it is a resubmission, blaming load would say that its ID has no outcome. */
+    void turnAway(Request request, RejectCause cause) {
+        if (request.resubmission && request.isAction() && cause == RejectCause.OVERLOAD) {
+            inDoubt(request);
+        } else {
+            retry(request, cause, RETRY_AFTER_MS, null);
+        }
+    }
+
     void retry(Request request, RejectCause cause, int afterMs, @Nullable Site trySite) {
         if (request.reportAt != 0) {
             inDoubt(request); // Only the fetching of its first outcome has failed.

@@ -98,7 +98,7 @@ public final class Requests {
                 ? 1
                 : 2;
         if (waitingCount >= MAX_WAITING / share || open.size() >= MAX_UNANSWERED / share) {
-            refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
+            refusals.turnAway(request, RejectCause.OVERLOAD);
             return;
         }
         request.arrivedNs = arrivedNs;
@@ -137,7 +137,7 @@ public final class Requests {
     /** Counts an invalid request as unanswered, without sending it on. Returns false if it was rejected instead. */
     boolean setAside(Request request) {
         if (open.invalidCount() >= MAX_WAITING) {
-            refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
+            refusals.turnAway(request, RejectCause.OVERLOAD);
             return false;
         }
         request.arrivedNs = context.core().awakeNs();
@@ -353,7 +353,7 @@ public final class Requests {
             request.body.send();
         } else if (request.failure != null) {
             take(request.number);
-            refusals.retry(request, request.failure, Refusals.RETRY_AFTER_MS, null);
+            refusals.turnAway(request, request.failure);
         } else if ((request.missing || request.massCancel != null) && isFromBeforeLogon(request)) {
             take(request.number);
             refusals.inDoubt(request);
