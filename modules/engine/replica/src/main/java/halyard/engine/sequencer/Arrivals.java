@@ -88,7 +88,7 @@ public final class Arrivals {
             attempt.setNaming(action.hasRef() ? entry.naming : null);
             attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;
             if (epoch != 0) {
-                Objects.requireNonNull(account).take(action.kind.isUrgent());
+                attempt.credit = Objects.requireNonNull(account).take(action.kind.isUrgent());
             }
         }
         return in.hasMore();
@@ -157,6 +157,7 @@ public final class Arrivals {
         attempt.epoch = epoch;
 
         attempt.resubmission = resubmission;
+        attempt.credit = null;
         attempt.graceMs = graceMs;
         return attempt;
     }

@@ -18,6 +18,8 @@ public final class Attempt {
     int epoch;
 
     public boolean resubmission;
+    /** The credit that it took, if any. */
+    Credits.@Nullable Balance credit;
     /** Its session's grace period for cancel-on-disconnect, or 0. */
     int graceMs;
     /** Its connection's, or 0. */
@@ -73,6 +75,7 @@ public final class Attempt {
         number = other.number;
         epoch = other.epoch;
         resubmission = other.resubmission;
+        credit = other.credit;
         graceMs = other.graceMs;
         generation = other.generation;
 

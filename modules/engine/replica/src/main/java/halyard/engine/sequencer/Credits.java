@@ -6,8 +6,11 @@ import java.util.List;
 
 /**
  * The replica's half of flow control. A gateway may have only so many attempts that the replica has not released, so
- * what the replica can't take yet waits there. An attempt is released once it has been matched or looked up. Cancels
- * and reduces are counted apart and released first, and within each kind the gateways take turns.
+ * what the replica can't take yet waits there. An attempt is released once it has been matched. Cancels and reduces
+ * are counted apart and released first, and within each kind the gateways take turns.
+ *
+ * <p>One that the matcher must look up is released once the matcher has seen it. Meanwhile it counts against its own link and kind
+ * alone, or a flood of them would use up everybody's credit.
  */
 public final class Credits {
     /**
@@ -21,11 +24,10 @@ public final class Credits {
     private static final int ORDERS = 0;
     private static final int URGENT = 1;
 
-    /** One link's counts, by kind. */
+    /** One link's counts. */
     final class Account {
         private final Replies replies;
-        private final long[] taken = new long[2];
-        private final long[] released = new long[2];
+        private final Balance[] byKind = {new Balance(), new Balance()};
         private boolean changed;
         private boolean isListed;
 
@@ -33,31 +35,53 @@ public final class Credits {
             this.replies = replies;
         }
 
-        void take(boolean urgent) {
-            int kind = urgent ? URGENT : ORDERS;
-            taken[kind]++;
-            owed++;
-            mayOweAStep |= owed(kind) >= step;
+        Balance take(boolean urgent) {
+            Balance balance = byKind[urgent ? URGENT : ORDERS];
+            balance.owe(1);
             if (!isListed) { // Most links never carry an attempt.
                 isListed = true;
                 accounts.add(this);
             }
+            return balance;
         }
 
         void close() {
-            owed -= owed(ORDERS) + owed(URGENT);
+            for (Balance balance : byKind) {
+                balance.owe(-balance.owed);
+                balance.isClosed = true;
+            }
             accounts.remove(this);
         }
+    }
 
-        private long owed(int kind) {
-            return taken[kind] - released[kind];
+    /** One link's attempts of one kind. */
+    final class Balance {
+        private long owed;
+        private long released;
+        private boolean isClosed;
+
+        /** Keeps one attempt's credit back until {@link #onSeen}. Returns false if all has been released already. */
+        boolean awaitMatcher() {
+            boolean isKept = owed > 0;
+            owe(isKept ? -1 : 0);
+            return isKept;
+        }
+
+        void onSeen() {
+            owe(isClosed ? 0 : 1);
+        }
+
+        private void owe(long change) {
+            owed += change;
+            owedToAll += change;
+            mayOweAStep |= owed >= step;
         }
     }
 
     private final int step;
     private final List<Account> accounts = new ArrayList<>();
     private final int[] turns = new int[2];
-    private long owed;
+    private long owedToAll;
     private boolean mayOweAStep;
     private int urgentInARow;
 
@@ -70,10 +94,10 @@ public final class Credits {
         return new Account(replies);
     }
 
-    /** The attempts that a replica must still hold against its gateways. */
-    static long backlog(UnmatchedBatches batches, long lookupsUnseen, long nowNs) {
+    /** The sequenced attempts that a replica must still hold against its gateways. */
+    static long backlog(UnmatchedBatches batches, long nowNs) {
         long ahead = Math.min(batches.attemptsNotFinal(), batches.finalityWaitNs(nowNs) / NS_TO_RELEASE_AHEAD);
-        return batches.attempts() - ahead + lookupsUnseen;
+        return batches.attempts() - ahead;
     }
 
     public boolean mayOweAStep() {
@@ -84,8 +108,8 @@ public final class Credits {
     public void release(long backlog, boolean withRemainders) {
         int least = withRemainders ? 1 : step;
         boolean any = false;
-        while ((mayOweAStep || withRemainders) && owed - backlog >= least) {
-            if (!releaseOneStep(least, Math.min(step, owed - backlog))) {
+        while ((mayOweAStep || withRemainders) && owedToAll - backlog >= least) {
+            if (!releaseOneStep(least, Math.min(step, owedToAll - backlog))) {
                 mayOweAStep = false;
                 break;
             }
@@ -95,7 +119,7 @@ public final class Credits {
             Account account = accounts.get(i);
             if (account.changed) {
                 account.changed = false;
-                account.replies.credit(account.released[ORDERS], account.released[URGENT]);
+                account.replies.credit(account.byKind[ORDERS].released, account.byKind[URGENT].released);
             }
         }
     }
@@ -113,11 +137,12 @@ public final class Credits {
         for (int tried = 0; tried < accounts.size(); tried++) {
             turns[kind] = (turns[kind] + 1) % accounts.size();
             Account account = accounts.get(turns[kind]);
-            if (account.owed(kind) >= least) {
-                long count = Math.min(most, account.owed(kind));
-                account.released[kind] += count;
+            Balance balance = account.byKind[kind];
+            if (balance.owed >= least) {
+                long count = Math.min(most, balance.owed);
+                balance.released += count;
+                balance.owe(-count);
                 account.changed = true;
-                owed -= count;
                 return true;
             }
         }

@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The matcher as the sequencer's thread knows it: what it last said, and the ways to ask it for something. */
@@ -74,6 +75,10 @@ public final class MatcherView {
     private final ByteReader in = new ByteReader();
     private final Meaning ofReference = new Meaning();
     private final Meaning ofRoot = new Meaning();
+    // In pairs: the numbers of the questions that keep credit back, and whose that is.
+    private final LongArrayQueue unseenQuestions = new LongArrayQueue();
+    private final ArrayDeque<Credits.Balance> creditOfUnseen = new ArrayDeque<>();
+
     private @Nullable MatchingStage stage;
     private int nextLinkId = Crossing.FIRST_LINK;
     private long questionsSent;
@@ -171,11 +176,18 @@ public final class MatcherView {
         Question.write(
                 attempt, ticket, awaitedOffset, missCause, out.wrap(requests.claim(Question.MAX_ENCODED_LENGTH), 0));
         requests.commit(Crossing.QUESTION, out.offset());
+        if (attempt.credit != null && attempt.credit.awaitMatcher()) {
+            unseenQuestions.addLong(questionsSent);
+            creditOfUnseen.addLast(attempt.credit);
+        }
         questionsSent++;
     }
 
-    long questionsUnseen() {
-        return questionsSent - progress.questionsSeen;
+    private void releaseSeenQuestions() {
+        while (!unseenQuestions.isEmpty() && unseenQuestions.peekLong() < progress.questionsSeen) {
+            unseenQuestions.pollLong();
+            creditOfUnseen.removeFirst().onSeen();
+        }
     }
 
     /** Asks for a {@link Start}, and has the matcher carry the sweeps on. With 0, it ends that. */
@@ -229,6 +241,7 @@ public final class MatcherView {
             budget -= message.capacity();
             if (tag == Crossing.PROGRESS) {
                 progress.read(message);
+                releaseSeenQuestions();
             } else if (tag == Crossing.ANSWER) {
                 answers.onAnswer(message.getLong(0), STATES[message.getByte(8)], STATES[message.getByte(9)], nowNs);
             } else if (tag == Crossing.MEANINGS) {

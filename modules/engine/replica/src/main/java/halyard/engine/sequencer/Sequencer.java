@@ -128,7 +128,7 @@ public final class Sequencer {
         }
         return journal.end() - matcher.offset() > maxInFlightBytes - maxInFlightBytes / 4
                 ? Integer.MAX_VALUE
-                : Credits.backlog(unmatched, matcher.questionsUnseen(), nowNs);
+                : Credits.backlog(unmatched, nowNs);
     }
 
     /** Follows the replica's role and the matcher's progress. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The venue's one queue: a shard's attempts that wait in this gateway for credit, or for a primary. Cancels have a lane of
  * their own, and wait for as long as it takes. New orders wait through a burst, but once their lane has stood for longer
  * than one, they wait only a moment and the rest are turned away. That falls on whoever has the longest line, and
- * never on a session whose {@link Demand} is modest.
+ * never on a session whose {@link Demand} is modest. If the lane stands only because some sessions' orders are behind their own
+ * cancels, it falls on those alone.
  *
  * <p>While North or South is lost they may wait much longer. Acks wait for West then anyway, and the other site has too little
  * to spare for the retries, and for cancels of orders that never entered. Those would keep the shedding going.
@@ -53,6 +54,9 @@ final class Backlog {
     private boolean stood;
 
     private long emptyNs;
+    /** When credit for orders was last left over. Any that still waited were behind their own sessions' cancels. */
+    private long ampleNs;
+
     private long standsUntilNs;
     private long lookedNs;
     private long servedNs;
@@ -139,6 +143,7 @@ final class Backlog {
             urgent.serve(link.credit(true, urgent.size()), attempt -> true, exit);
             servedSinceLook +=
                     heldCancels > 0 ? 0 : orders.serve(link.credit(false, orders.size()), isFirstOfItsSession, exit);
+            ampleNs = heldCancels == 0 && link.credit(false, 1) > 0 ? clock.nowNs() : ampleNs;
         }
         demand.onServed(link.takeSent());
     }
@@ -160,12 +165,17 @@ final class Backlog {
             lookedNs = nowNs;
             servedSinceLook = 0;
             boolean isStuck = nowNs - servedNs > clock.timeoutNs();
-            if (nowNs - emptyNs > BURST_NS || isStuck) {
+            boolean stands = nowNs - emptyNs > BURST_NS || isStuck;
+            if (stands && nowNs - ampleNs > BURST_NS) {
                 standsUntilNs = nowNs + CALM_NS;
             }
-            if (nowNs < standsUntilNs) {
+            if (stands || nowNs < standsUntilNs) {
                 long limitNs = (!isStuck && isSiteLost.getAsBoolean()) ? SITE_LOST_LIMIT_NS : STANDING_LIMIT_NS;
-                orders.forEachBefore(loopNs - limitNs, isStuck ? attempt -> true : isLoud, exit);
+                Predicate<Attempt> isShed = isStuck ? attempt -> true : isLoud;
+                orders.forEachBefore(
+                        loopNs - limitNs,
+                        nowNs < standsUntilNs ? isShed : isShed.and(isFirstOfItsSession.negate()),
+                        exit);
             }
         }
     }
