@@ -99,6 +99,25 @@ class AdmissionTest {
     }
 
     @Test
+    void lookupsThatTheMatcherHasYetToSeeKeepBackOnlyTheirOwnCredit() {
+        Action cancel = change(ActionKind.CANCEL, 1, "cancel");
+        link.submit(cancel);
+        shard.await(() -> link.urgentReleased == 1);
+        ShardLink other = shard.connect(shard.primary());
+        shard.loops.forEach(loop -> loop.setWorkerLatency("sync", 300 * MS, 300 * MS));
+        primaryLoop().stallSpawned(200 * MS);
+
+        IntStream.range(0, 500).forEach(unused -> link.submit(cancel));
+        IntStream.range(0, 50).forEach(unused -> send(2));
+        other.submit(change(ActionKind.REDUCE, 3, "reduce-1"));
+        world.runFor(100 * MS);
+
+        assertThat(List.of(link.urgentReleased, link.ordersReleased, other.urgentReleased))
+                .containsExactly(1L, 50L, 1L);
+        shard.await(() -> link.urgentReleased == 501);
+    }
+
+    @Test
     void floodsThatFillTheQueuesLeaveRoomForAQuietSessionAndForReduces() {
         IntStream.range(0, 70_000).forEach(unused -> send(1));
         link.submit(change(ActionKind.REDUCE, 1, "own-reduce"));
@@ -107,7 +126,7 @@ class AdmissionTest {
         }
         link.submit(change(ActionKind.CANCEL, 2, "quiet-cancel"));
 
-        shard.await(() -> link.matched.size() + link.rejected.size() == ids + 150_002);
+        shard.await(() -> answers() == ids + 150_002);
 
         assertThat(link.rejected).isNotEmpty();
         assertThat(link.matched).contains("own-reduce", "quiet-cancel");
@@ -124,7 +143,7 @@ class AdmissionTest {
                 IntStream.range(0, 1000).mapToObj(i -> "quiet-" + i).toList();
         quiet.forEach(id -> link.submit(change(ActionKind.CANCEL, 2, id)));
 
-        shard.await(() -> link.matched.size() + link.rejected.size() == 151_000);
+        shard.await(() -> answers() == 151_000);
 
         assertThat(link.matched.stream().filter(id -> id.startsWith("quiet")).count())
                 .isEqualTo(quiet.size());
@@ -177,8 +196,9 @@ class AdmissionTest {
 
         world.runFor(1000 * MS);
 
-        assertThat(link.rejected).isNotEmpty();
-        assertThat(link.rejected.contains(again)).isFalse();
+        assertThat(link.rejected).isEmpty();
+        assertThat(link.undecided).isNotEmpty();
+        assertThat(link.undecided.contains(again)).isFalse();
     }
 
     @Test
@@ -250,6 +270,10 @@ class AdmissionTest {
 
         assertThat(link.resubmit(order).sequence()).isEqualTo(1);
         assertThat(link.rejected).isEmpty();
+    }
+
+    private int answers() {
+        return link.matched.size() + link.rejected.size() + link.undecided.size();
     }
 
     private FakeLoop primaryLoop() {

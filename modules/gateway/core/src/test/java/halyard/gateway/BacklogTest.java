@@ -391,6 +391,22 @@ class BacklogTest {
         assertThat(rejects(loud)).isZero();
     }
 
+    @Test
+    void ordersThatWaitBehindTheirOwnCancelsGetNoOtherFirmsRejected() {
+        primary.withholding = true;
+        sendCancels(loud, 2 * CREDIT);
+
+        for (int ms = 0; ms < 300; ms++) {
+            sendOrders(loud, 1, 5);
+            sendOrders(otherFirm, 1, ms % 10 == 0 ? 500 : 0);
+            primary.release(CREDIT, 1);
+            venue.run(1);
+        }
+
+        assertThat(rejects(loud)).isPositive();
+        assertThat(rejects(otherFirm)).isZero();
+    }
+
     private void useUpOrderCredit() {
         primary.withholding = true;
         sendOrders(venue.logOn(3), 1, CREDIT);

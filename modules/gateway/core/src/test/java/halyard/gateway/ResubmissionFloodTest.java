@@ -15,14 +15,14 @@ class ResubmissionFloodTest {
     private final RawClient client = venue.logOn(1);
 
     @Test
-    void aReplicaThatIsBehindIsNotBuriedAndTheRestAreRejectedAtOnce() {
+    void aReplicaThatIsBehindIsNotBuriedAndTheRestAreUnknownAtOnce() {
         primary.swallowing = true;
 
         flood(1000);
 
         assertThat(primary.attempts.size()).isLessThan(6000);
         assertThat(client.answers.size()).isEqualTo(50_000 - primary.attempts.size());
-        assertThat(client.answers).allMatch(answer -> answer.endsWith("OVERLOAD"));
+        assertThat(client.answers).allMatch(answer -> answer.startsWith("unknown"));
     }
 
     @Test

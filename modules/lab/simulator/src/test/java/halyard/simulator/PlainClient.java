@@ -52,6 +52,7 @@ final class PlainClient implements LinkHandler {
     long attemptTag;
 
     boolean resubmits;
+    int account = 1;
     int instrument = 1;
 
     // Of its last ack, and its last barrier.
@@ -99,6 +100,18 @@ final class PlainClient implements LinkHandler {
             OptionalLong cursor,
             boolean shares,
             Consumer<PlainClient> behindLogon) {
+        this(venue, gateway, zone, SimulatedVenue.KEY, session, cursor, shares, behindLogon);
+    }
+
+    PlainClient(
+            SimulatedVenue venue,
+            Site gateway,
+            int zone,
+            String key,
+            int session,
+            OptionalLong cursor,
+            boolean shares,
+            Consumer<PlainClient> behindLogon) {
         this.venue = venue;
         this.zone = zone;
         venue.world.network().setDelay(zone, gateway.ordinal(), 25_000, 0);
@@ -125,7 +138,7 @@ final class PlainClient implements LinkHandler {
                     .reportNumber(0)
                     .era(0)
                     .seen(position));
-            return logon.key(SimulatedVenue.KEY).limit();
+            return logon.key(key).limit();
         });
         behindLogon.accept(this);
         venue.await("a logon", SimulatedVenue.SECOND, () -> reachable);
@@ -276,7 +289,7 @@ final class PlainClient implements LinkHandler {
                 .request(numberFor(id))
                 .price(100)
                 .quantity(kind == KindCode.REDUCE ? 1 : 10)
-                .account(1)
+                .account(account)
                 .instrument(instrument)
                 .kind(kind)
                 .side(SideCode.BUY)

@@ -22,6 +22,8 @@ public abstract class DiskWait implements BooleanSupplier {
         AS_A_REJECT(100, 10),
         /** A resubmission can only be told "unknown", so a burst of them has much longer to drain. */
         AS_UNKNOWN(1000, 50),
+        /** A cancel of an order that is not open. Its gateway has left it little more time than this. */
+        AS_A_CANCEL(0, 250),
         NEVER(Long.MAX_VALUE, Long.MAX_VALUE);
 
         final long burstNs;

@@ -26,6 +26,9 @@ final class DiskWaits {
     private static final int STARTS_A_TURN = 256;
     private static final int RANKS = DiskWait.Rank.values().length;
     private static final int FIRST_PLAIN_RANK = DiskWait.Rank.URGENT.ordinal() + 1;
+    private static final int PLAIN_RANKS = RANKS - FIRST_PLAIN_RANK;
+    /** One of so many of a firm's starts goes to a later rank, so that its cancels can't starve its other lookups. */
+    private static final int STARTS_A_ROUND = 8;
 
     private final Loop loop;
     private final History history;
@@ -90,6 +93,7 @@ final class DiskWaits {
         final List<ArrayDeque<DiskWait>> byRank = new ArrayList<>();
         private int urgentReading;
         private int otherReading;
+        long starts;
         boolean hasTurn;
         boolean hasUrgentTurn;
         final long[] queuesSinceNs = new long[RANKS];
@@ -123,11 +127,19 @@ final class DiskWaits {
 
         /** An empty one if none waits. */
         ArrayDeque<DiskWait> next(boolean urgent) {
-            int rank = urgent ? DiskWait.Rank.URGENT.ordinal() : FIRST_PLAIN_RANK;
-            while (!urgent && rank < RANKS - 1 && byRank.get(rank).isEmpty()) {
-                rank++;
+            if (urgent) {
+                return of(DiskWait.Rank.URGENT);
             }
-            return byRank.get(rank);
+            int first = starts % STARTS_A_ROUND == STARTS_A_ROUND - 1
+                    ? 1 + (int) (starts / STARTS_A_ROUND % (PLAIN_RANKS - 1))
+                    : 0;
+            for (int i = 0; i < PLAIN_RANKS; i++) {
+                ArrayDeque<DiskWait> queue = byRank.get(FIRST_PLAIN_RANK + (first + i) % PLAIN_RANKS);
+                if (!queue.isEmpty()) {
+                    return queue;
+                }
+            }
+            return byRank.get(FIRST_PLAIN_RANK);
         }
     }
 
@@ -187,8 +199,7 @@ final class DiskWaits {
             int started = 0;
             for (int passed = 0; passed < lines.size() && reading.size() < places && started < STARTS_A_TURN; ) {
                 Line line = lines.removeFirst();
-                ArrayDeque<DiskWait> queue = line.next(urgent);
-                giveUpLate(line, queue, nowNs);
+                ArrayDeque<DiskWait> queue = nextInTime(line, urgent, nowNs);
                 if (queue.isEmpty()) {
                     line.hasUrgentTurn &= !urgent;
                     line.hasTurn &= urgent;
@@ -201,12 +212,26 @@ final class DiskWaits {
                 }
                 passed = 0;
                 started++;
+                line.starts += urgent ? 0 : 1;
                 waiting--;
                 DiskWait wait = queue.removeFirst();
                 wait.startedNs = nowNs;
                 read(wait, line, nowNs);
             }
             return started == STARTS_A_TURN;
+        }
+
+        /** An empty one only if all the line's of that urgency are. */
+        private ArrayDeque<DiskWait> nextInTime(Line line, boolean urgent, long nowNs) {
+            ArrayDeque<DiskWait> queue = line.next(urgent);
+            while (!queue.isEmpty()) {
+                giveUpLate(line, queue, nowNs);
+                if (!queue.isEmpty()) {
+                    break;
+                }
+                queue = line.next(urgent);
+            }
+            return queue;
         }
 
         void retry(long nowNs) {

@@ -148,6 +148,9 @@ final class Lookups {
     private void awaitDisk(Lookup question) {
         Action action = question.action;
         question.rank = rankOf(question);
+        if (question.rank == DiskWait.Rank.CANCEL && !MassCancel.isStandIn(action)) {
+            question.shedding = DiskWait.Shedding.AS_A_CANCEL;
+        }
         if (question.ticket != Question.NO_TICKET && action.kind == ActionKind.NEW) {
             question.isArriving = true;
             question.hash = hashOf(action, action.clientId);

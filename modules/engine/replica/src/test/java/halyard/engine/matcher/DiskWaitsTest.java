@@ -73,6 +73,41 @@ class DiskWaitsTest {
     }
 
     @Test
+    void aResentCancelThatGetsNoTurnAtTheDiskIsSoonUndecided() {
+        trade(100, number -> cancel(LOUD, "later-" + (1000 + number), "ended-" + number));
+        trade(2000, number -> ended(LOUD, "later-" + (2000 + number)));
+        link.idle(5);
+        slow("probe", 2000 * MS);
+
+        IntStream.range(0, 100)
+                .forEach(number -> link.submit(cancel(LOUD, "later-" + (1000 + number), "ended-" + number)));
+        world.runFor(480 * MS);
+        assertThat(link.undecided).hasSizeGreaterThan(50);
+        link.idle(1);
+
+        assertThat(link.undecided).hasSize(100);
+        assertThat(link.rejected).isEmpty();
+    }
+
+    @Test
+    void aFirmsStaleCancelsDoNotStarveItsOtherLookups() {
+        slow("probe", 20 * MS);
+        for (int ms = 0; ms < 400; ms++) {
+            for (int i = 2 * ms; i < 2 * ms + 2; i++) {
+                link.submit(cancel(LOUD, "later-" + (1000 + i), "ended-" + i));
+            }
+            if (ms == 200) {
+                link.submit(ended(LOUD, "ended-900"));
+                link.queryOrder(ended(LOUD, "ended-901"));
+            }
+            world.runFor(MS);
+        }
+
+        assertThat(link.repeated).hasSize(1);
+        assertThat(link.orderStates).isEqualTo(1);
+    }
+
+    @Test
     void cancelsOfEndedOrdersHoldUpNeitherTheirSessionsOrdersNorItsCancelsOfOpenOnes() {
         slow("probe", 2000 * MS);
         for (int i = 0; i < 3000; i++) {

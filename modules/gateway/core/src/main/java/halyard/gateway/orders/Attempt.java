@@ -57,6 +57,8 @@ final class Attempt extends Lane.Entry {
 
     long queuedAs;
     boolean isHeldCancel;
+    /** See {@link Pacing#isLate}. */
+    boolean wasSentLate;
 
     /** If it has left the ring, the number that it was sent with, until it gets another. Otherwise 0. */
     long ringNumber;
@@ -81,6 +83,7 @@ final class Attempt extends Lane.Entry {
         naming = null;
         resubmission = false;
         isMissed = false;
+        wasSentLate = false;
         awaitedLoans = 0;
         doubtfulEpoch = 0;
     }

@@ -39,6 +39,7 @@ final class Backlog {
     private final AwakeClock clock;
     private final int shard;
     private final Demand demand;
+    private final Pacing pacing;
     private final BooleanSupplier isSiteLost;
     private final Lane<Attempt> urgent = new Lane<>(Attempt.class);
     private final Lane<Attempt> orders = new Lane<>(Attempt.class);
@@ -64,7 +65,8 @@ final class Backlog {
     /** The pace at which orders have lately left while others waited. */
     private double ordersPerNs;
 
-    Backlog(AwakeClock clock, int shard, BooleanSupplier isSiteLost) {
+    Backlog(AwakeClock clock, int shard, Pacing pacing, BooleanSupplier isSiteLost) {
+        this.pacing = pacing;
         this.isSiteLost = isSiteLost;
         this.clock = clock;
         this.shard = shard;
@@ -140,7 +142,10 @@ final class Backlog {
     /** Offers the exit what a link has credit for. It must {@link #remove} each. */
     void serve(ReplicaRequests link, Lane.Exit<Attempt> exit) {
         if (!isEmpty()) {
-            urgent.serve(link.credit(true, urgent.size()), attempt -> true, exit);
+            urgent.serve(
+                    link.credit(true, urgent.size()),
+                    attempt -> !pacing.isPaced(attempt) || link.hasPacedCredit(),
+                    exit);
             servedSinceLook +=
                     heldCancels > 0 ? 0 : orders.serve(link.credit(false, orders.size()), isFirstOfItsSession, exit);
             ampleNs = heldCancels == 0 && link.credit(false, 1) > 0 ? clock.nowNs() : ampleNs;

@@ -9,6 +9,7 @@ import halyard.orders.ActionKind;
 final class Dispatch {
     final int shard;
     final Attempts attempts;
+    final Pacing pacing;
     final Backlog backlog;
     final SessionOrderQueue sessionOrderQueue;
     final RateLimits rates;
@@ -21,7 +22,8 @@ final class Dispatch {
         this.shard = shard;
         this.rates = rates;
         attempts = new Attempts(shard, context.limits(), context.loop().random().nextLong());
-        backlog = new Backlog(context.clock(), shard, replicas::lacksANearSite);
+        pacing = new Pacing(context.clock(), shard);
+        backlog = new Backlog(context.clock(), shard, pacing, replicas::lacksANearSite);
         sessionOrderQueue = new SessionOrderQueue(attempts::find);
     }
 

@@ -32,11 +32,12 @@ final class Router {
     private final Attempts attempts;
     private final ShardRules rules;
     private final Backlog backlog;
+    private final Pacing pacing;
     private final Handover handover;
     private final SessionOrderQueue sessionOrderQueue;
-    private final Consumer<Attempt> giveUp;
+    private final Consumer<Attempt> giveUp = this::giveUp;
     private final Predicate<Attempt> leavesLine = this::leavesLine;
-    private final Lane.Exit<Attempt> sendWaiting = this::sendWaiting;
+    private final Lane.Exit<Attempt> sendOnCredit = this::sendOnCredit;
     private final Lane.Exit<Attempt> shedOrder = this::shedOrder;
 
     private int newestEpoch;
@@ -55,9 +56,9 @@ final class Router {
         replicas = rules.replicas;
         attempts = dispatch.attempts;
         backlog = dispatch.backlog;
+        pacing = dispatch.pacing;
         sessionOrderQueue = dispatch.sessionOrderQueue;
         rejects = new Rejects(context, replicas, dispatch);
-        giveUp = rejects::giveUp;
         handover = new Handover(context.clock());
     }
 
@@ -107,7 +108,11 @@ final class Router {
             onLostWithPrimary(attempt, cause);
         } else {
             attempt.isMissed = true;
+            if (cause == RejectCause.OVERLOAD) {
+                pacing.onWasted(attempt);
+            }
             rejects.reject(attempt, cause);
+            return; // Neither the primary nor the credit has changed.
         }
         serveBacklog();
     }
@@ -115,6 +120,7 @@ final class Router {
     void onUndecided(long number) {
         Attempt attempt = attempts.find(number);
         if (attempt != null) {
+            pacing.onWasted(attempt);
             rejects.onUndecided(attempt);
         }
     }
@@ -176,7 +182,7 @@ final class Router {
         if (handover.isCompletedBy(primary)) {
             endHandover(true);
         }
-        backlog.serve(primary.requests, sendWaiting);
+        backlog.serve(primary.requests, sendOnCredit);
     }
 
     /** Returns how long it can wait for its next turn. */
@@ -317,6 +323,26 @@ final class Router {
                 attempt.doubtfulEpoch = attempt.epoch;
                 dispatch.send(attempt, primary, primary.epoch);
             }
+        }
+    }
+
+    private void giveUp(Attempt overdue) {
+        if (overdue.wasSentLate) {
+            pacing.onWasted(overdue);
+        }
+        rejects.giveUp(overdue);
+    }
+
+    private void sendOnCredit(Attempt attempt) {
+        boolean isPaced = attempt.action.kind.isUrgent() && pacing.isPaced(attempt);
+        attempt.wasSentLate = pacing.isLate(attempt);
+        if (isPaced && attempt.wasSentLate) {
+            giveUp(attempt);
+            return;
+        }
+        sendWaiting(attempt);
+        if (isPaced) {
+            Objects.requireNonNull(replicas.primary()).requests.onPacedSent();
         }
     }
 

@@ -25,6 +25,8 @@ public abstract class Sender extends Caller {
 
         /** The turn of the latest mass cancel that was sent, or action that was sequenced. Nothing earlier may follow it. */
         long passingTurn;
+        /** See {@link Pacing}. */
+        long pacedUntilNs;
 
         @Nullable
         Lines lines;
