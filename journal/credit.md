@@ -11,7 +11,7 @@ constants, other clients had none of the last, and a storm of cancels or resubmi
 | Attempts that have been acked | When a site is lost, acks take 70 ms and not 3. A window that covers that is no bound at all on other days. |
 | **Attempts that have been matched, less those that only wait for a second disk** | Those are released ahead at 2 million a second, about what a matcher can take when they all become final. So one window of 4,096 serves both. |
 
-Repeats count until the matcher has seen them, so a storm of resubmissions is held back like any other. Cancels have their own credit, and get seven of
+Repeats count until the matcher has seen them, so a storm of resubmissions is held back like any other. They count [only against their own link and kind](pacing.md). Cancels have their own credit, and get seven of
 every eight steps while both kinds wait.
 
 ## Whom to reject
@@ -84,8 +84,9 @@ The target for accepted orders in an overload is 15 ms. A full gateway sheds all
 | A gateway's credit at each primary | 2,048 orders, and as many cancels and reduces. Eight times that from West; half with more than 16 gateways in North and South. | Actions queue. |
 | Time for which orders have queued without a break | 50 ms, or a takeover timeout if the primary returns no credit | Shedding starts, and lasts until 100 ms after the need. |
 | A new order's wait during shedding | 10 ms, or none if its session's own queue is over 2 to 4 ms long. Without North or South, [300 and 200 ms](storms.md). | `OVERLOAD` |
+| A [paced](pacing.md) session's cancels and reduces | They leave only while paced sessions hold less credit than is free, and with 400 ms left. | `OVERLOAD`, or `Unknown` for a resubmission |
 | Time for which a socket has had unread input | 120 ms, and 5 ms for the next half second | Its new orders get `OVERLOAD`. |
 | A primary's unmatched journal | 4 MB, of which the last eighth is for cancels and reduces | Actions wait at the primary. |
 | Actions that wait at a primary | 131,072, of which 98,304 may be new orders, shared by firm. A new order waits 400 ms at most. | `OVERLOAD` |
 
-A marked resubmission that is shed is still looked up, so it gets its first outcome if it has one. Such a one gets `OVERLOAD` only if there is no room for another lookup, or the replica has 32 MB unsent for that gateway. While lookups take over 100 ms, the room is 2,048 of them, shared by firm (`gateway/orders/LookupWindow`). It gets `Unknown` if the lookup [doesn't end in time](../docs/history.md#waiting-for-the-disk).
+A marked resubmission that is shed is still looked up, so it gets its first outcome if it has one. Such a one gets `Unknown` if there is no room for another lookup, or the replica has 32 MB unsent for that gateway. While lookups take over 100 ms, the room is 2,048 of them, shared by firm (`gateway/orders/LookupWindow`). It also does if the lookup [doesn't end in time](../docs/history.md#waiting-for-the-disk).

@@ -214,13 +214,14 @@ The first is within the noise. What remains is mostly the ranges. A run's 690,00
 
 ## Limits on waiting
 
-Firms take turns at the disk, and separately at the archive. Cancels and reduces of open orders go first. Then come each firm's other cancels, its new orders, and its other lookups.
+Firms take turns at the disk, and separately at the archive. Cancels and reduces of open orders go first. Then come each firm's other cancels, its new orders, and its other lookups, though one turn in eight goes to the last two.
 
 Past a limit below, an action or query gets `OVERLOAD`, and a resubmission that may have an outcome gets `Unknown`. Send it again: what was read for it is kept for a minute, for the latest 4,096 IDs.
 
 | limit, for each shard | value |
 | --- | --- |
 | Any lookup's wait for its turn | 1 s |
+| The same for a cancel of an order that isn't open | 250 ms |
 | The same for a new order or replace, once its firm's have queued for 100 ms | 10 ms |
 | The same if it is marked as a resubmission, once its firm's have queued for 1 s | 50 ms |
 | A lookup's whole wait | 1.25 s |
