@@ -147,6 +147,10 @@
     <field name="asOfNs" id="4" type="int64" sinceVersion="7" description="When it became true, by the sender's clock. A departure's grace period counts from then."/>
     <data name="changes" id="1" type="Bytes" description="PresenceEntry.write, up to 1,024 times"/>
   </sbe:message>
+  <sbe:message name="AskGuards" id="430" sinceVersion="9" description="To the primary, once feature level 9 is in force: requests for cancel-on-disconnect. Each is answered by GuardAnswer or LaterGeneration.">
+    <field name="core" id="1" type="int64" description="GuardDecision.core"/>
+    <data name="requests" id="2" type="Bytes" description="GuardRequest.write, up to 1,024 times"/>
+  </sbe:message>
   <sbe:message name="ChangeRules" id="17" description="An operator asks the primary to journal settings or market controls. Answered by CommandResult, once they are final.">
     <data name="settings" id="1" type="Bytes" description="Setting.encode"/>
   </sbe:message>
@@ -253,6 +257,7 @@
     <field name="pledgedTo" id="400" type="uint8" description="One more than the site that it is pledged to, or 0."/>
     <field name="holdsPledgeOf" id="402" type="uint8" description="One more than the site whose pledge it holds, or 0."/>
     <field name="trailsWholeFrom" id="230" type="int64" description="MatchedState.trailsWholeFrom."/>
+    <field name="featureLevel" id="430" type="uint8" sinceVersion="9" description="The level in force, as far as it has matched."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">
@@ -355,7 +360,12 @@
   </sbe:message>
   <sbe:message name="Unguarded" id="175" description="The journal lacks a connection's grace period, or its Presence could not be judged. The gateway may name it again.">
     <field name="connection" id="1" type="int64"/>
-    <field name="disconnect" id="2" type="int64" description="The position that its request must name, or 0. With the highest value, the request is too late for good."/>
+    <field name="disconnect" id="2" type="int64" description="With the highest value, naming it again would not help. Otherwise 0, or at feature level 8 the position that its request must name."/>
+  </sbe:message>
+  <sbe:message name="GuardAnswer" id="431" sinceVersion="9" description="To a GuardRequest, once what came of it is final.">
+    <field name="session" id="1" type="int32"/>
+    <field name="request" id="2" type="int64"/>
+    <field name="graceMs" id="3" type="int32" description="The period in force for tied orders, or 0. With -1, the request could not be judged and is to be sent again."/>
   </sbe:message>
   <sbe:message name="Ranks" id="178" description="Final.">
     <field name="request" id="1" type="int64"/>

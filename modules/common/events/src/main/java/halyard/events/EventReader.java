@@ -355,6 +355,8 @@ public final class EventReader {
         action.attemptTag = Action.NO_ATTEMPT;
         action.sender = Action.UNNAMED;
         action.isShared = false;
+        action.ties = false;
+        action.releases = false;
         action.setTerms(OrderTerms.PLAIN);
     }
 }

@@ -47,6 +47,10 @@ public final class Action {
     /** Stands for the third bit of the time in force. */
     private static final int DAY_BIT = 0x80;
 
+    // Above the session, in its number.
+    private static final long TIES_BIT = 1L << 31;
+    private static final long RELEASES_BIT = 1L << 32;
+
     public ActionKind kind = ActionKind.NEW;
     /** See {@link SessionKey}. */
     public int session;
@@ -89,6 +93,15 @@ public final class Action {
      * program's counts.
      */
     public boolean isShared;
+
+    /**
+     * Set as it is sequenced, from {@link FeatureLevel#SEEN_GUARDS}: the order that it enters or amends is <em>tied</em> to its session's
+     * cancel-on-disconnect. Its connection has the option, or it is a new order that came by none.
+     */
+    public boolean ties;
+
+    /** Likewise: it is the first order of a connection without the option, and has ended the session's guard if there was one. */
+    public boolean releases;
 
     // Made only when needed, so that a plain action takes no more memory or time.
     private OrderTerms terms = OrderTerms.PLAIN;
@@ -152,6 +165,11 @@ public final class Action {
     /** Whether it is a new order, or a quote that does more than remove both sides. */
     public boolean entersAnOrder() {
         return kind == ActionKind.NEW && quantity + terms().offerQuantity > 0;
+    }
+
+    /** What {@link #ties} is to be, given where it came from. */
+    public boolean wouldTie(boolean isOfConnection, boolean hasOption) {
+        return hasOption ? kind != ActionKind.CANCEL : !isOfConnection && entersAnOrder();
     }
 
     /** Whether this is a step that the venue made. It has no ID of its own, and is only ever seen in events. */
@@ -222,6 +240,8 @@ public final class Action {
         attemptTag = other.attemptTag;
         sender = other.sender;
         isShared = other.isShared;
+        ties = other.ties;
+        releases = other.releases;
         hasTerms = other.hasTerms;
         if (hasTerms) {
             ownTerms().set(other.terms);
@@ -244,7 +264,7 @@ public final class Action {
         if (senderWord != 0) {
             at = putWord(base, at, senderWord, Long.BYTES);
         }
-        at = putVarLong(base, at, session);
+        at = putVarLong(base, at, session | (ties ? TIES_BIT : 0) | (releases ? RELEASES_BIT : 0));
         at = putVarLong(base, at, account);
         at = putVarLong(base, at, instrument);
         at = clientId.put(base, at);
@@ -291,7 +311,10 @@ public final class Action {
         reservation = (flags & RESERVATION_BIT) != 0;
 
         word = UnsafeApi.getLong(base, at);
-        session = toInt(numberAt(base, at, word));
+        long sessionAndBits = numberAt(base, at, word);
+        session = toInt(sessionAndBits & ~(TIES_BIT | RELEASES_BIT));
+        ties = (sessionAndBits & TIES_BIT) != 0;
+        releases = (sessionAndBits & RELEASES_BIT) != 0;
         at += lengthOfNumber(word);
         word = UnsafeApi.getLong(base, at);
         account = toInt(numberAt(base, at, word));

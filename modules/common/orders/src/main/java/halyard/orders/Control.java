@@ -12,6 +12,7 @@ public sealed interface Control
                 Notice,
                 FirmRequest,
                 QuoteFence,
+                GuardDecision,
                 RiskReceipt,
                 CommandStep,
                 Control.StartMassCancel,
@@ -28,7 +29,7 @@ public sealed interface Control
     /** Starts a sweep for the session that asked. */
     record StartMassCancel(int session, MassCancel request) implements Control {}
 
-    /** Starts one sweep of the orders of those sessions that have a {@link Setting.Guard}, and ends their guards. */
+    /** Starts one sweep of the orders that those sessions' {@link Setting.Guard}s take, and ends the guards. */
     record Disconnect(List<Integer> sessions) implements Control {
         /** So many fit in the room of an action. */
         public static final int MAX_SESSIONS = 30;

@@ -44,6 +44,8 @@ final class ControlCodec {
     private static final int RISK_RECEIPT = 0x75;
     private static final int COMMAND_STEP = 0x76;
     private static final int DELISTED = 0x77;
+    private static final int GUARD_DECISION = 0x78;
+    private static final int SCOPED_GUARD = 0x79;
     private static final int STEP_WITH_FINGERPRINT = 0x7A;
     private static final int TAGGED_FIRM_REQUEST = 0x7B;
 
@@ -63,6 +65,9 @@ final class ControlCodec {
             start.request().write(out);
         } else if (control instanceof Control.Disconnect disconnect) {
             writeDisconnect(disconnect.sessions(), out);
+        } else if (control instanceof GuardDecision decision) {
+            out.writeByte(GUARD_DECISION);
+            decision.writeFields(out);
         } else if (control instanceof Control.Signature signature) {
             write(out, SIGNATURE);
             writeText(signature.operator(), out);
@@ -165,6 +170,8 @@ final class ControlCodec {
                 case RATE -> new Setting.Rate(in.readVarInt(), in.readVarInt());
                 case DAY_END -> new Setting.DayEnd(in.readVarInt(), in.readVarInt() != 0, in.readVarLong());
                 case GUARD -> new Setting.Guard(in.readVarInt(), in.readVarInt());
+                case SCOPED_GUARD -> new Setting.Guard(in.readVarInt(), in.readVarInt(), GuardScope.read(in));
+                case GUARD_DECISION -> GuardDecision.readFields(in);
                 case START_MASS_CANCEL -> new Control.StartMassCancel(in.readVarInt(), MassCancel.read(in));
                 case DISCONNECT -> new Control.Disconnect(List.of(in.readVarInt()));
                 case DISCONNECT_MANY ->
@@ -265,7 +272,15 @@ final class ControlCodec {
         } else if (setting instanceof Setting.DayEnd end) {
             write(out, DAY_END, end.day(), end.finished() ? 1 : 0, end.cancelled());
         } else {
-            write(out, GUARD, setting.subject(), ((Setting.Guard) setting).graceMs());
+            writeGuard((Setting.Guard) setting, out);
+        }
+    }
+
+    private static void writeGuard(Setting.Guard guard, ByteWriter out) {
+        boolean hasScope = !guard.scope().equals(GuardScope.TIED_ORDERS);
+        write(out, hasScope ? SCOPED_GUARD : GUARD, guard.session(), guard.graceMs());
+        if (hasScope) {
+            guard.scope().write(out);
         }
     }
 

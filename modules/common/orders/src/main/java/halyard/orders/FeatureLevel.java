@@ -91,6 +91,9 @@ public final class FeatureLevel {
     /** A folder names the keeper of the pledge that its replica has out. */
     public static final int STORED_PLEDGES = 9;
 
+    /** A request for cancel-on-disconnect covers only the orders that it has seen, and each order says whether it is tied to one. */
+    public static final int SEEN_GUARDS = 9;
+
     /** Every epoch begins at this level or above, and a node that doesn't know it is refused. */
     public static final int OLDEST_PEER = 8;
 

@@ -45,6 +45,13 @@ public final class HistoryCuts {
         return cuts.stream().anyMatch(cut -> cut.previousEra() < era && era < cut.era());
     }
 
+    /** The last position of this history that one who had seen up to a position, in an era, has surely seen. */
+    public long keptOf(int era, long position) {
+        return skips(era)
+                ? 0
+                : Math.min(position, deepestAfter(era).map(HistoryCut::position).orElse(position));
+    }
+
     public boolean skipsAnyAfter(int era) {
         return cuts.stream().anyMatch(cut -> cut.era() > era && cut.skipsAnEra());
     }

@@ -24,6 +24,9 @@ public final class OpenOrder {
     public Side side = Side.BUY;
     public boolean postOnly;
     public boolean forTheDay;
+    /** See {@link Action#ties}. All orders from before {@link FeatureLevel#SEEN_GUARDS} are tied. */
+    public boolean isUntied;
+
     public long price;
     public long openQuantity;
     public long filledQuantity;
@@ -56,6 +59,7 @@ public final class OpenOrder {
         side = other.side;
         postOnly = other.postOnly;
         forTheDay = other.forTheDay;
+        isUntied = other.isUntied;
         price = other.price;
         openQuantity = other.openQuantity;
         filledQuantity = other.filledQuantity;
@@ -72,7 +76,8 @@ public final class OpenOrder {
                         | (postOnly ? 2 : 0)
                         | (forTheDay ? 4 : 0)
                         | (trail.exists ? 8 : 0)
-                        | (details.exists ? 16 : 0),
+                        | (details.exists ? 16 : 0)
+                        | (isUntied ? 32 : 0),
                 1);
         at = putVarLong(base, at, instrument);
         at = putVarLong(base, at, account);
@@ -96,6 +101,7 @@ public final class OpenOrder {
         side = (flags & 1) == 0 ? Side.BUY : Side.SELL;
         postOnly = (flags & 2) != 0;
         forTheDay = (flags & 4) != 0;
+        isUntied = (flags & 32) != 0;
         instrument = in.readVarInt();
         account = in.readVarInt();
         session = in.readVarInt();

@@ -137,6 +137,11 @@ public final class Rules {
         return definitions;
     }
 
+    /** One with no period if the session has none. */
+    public Setting.Guard guardOf(int session) {
+        return guards.get(session) instanceof Setting.Guard guard ? guard : new Setting.Guard(session, 0);
+    }
+
     public List<Setting.Guard> guards() {
         return guards.values().stream().map(Setting.Guard.class::cast).toList();
     }

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param lastReportPosition none of its reports lies past this. For session 0, none of its firm's.
  * @param firmHasFormerNotes whether a release before 0.3.0 kept any of the firm's marks or names among the shard's actions, and
  *     they have yet to be {@linkplain Control.NotesCopied copied}. Its session 0's report number then counts them.
- * @param guardMark from {@link FeatureLevel#NAMED_DISCONNECTS}, the position of its last disconnect since its generation rose, or 0.
- *     Level 7 kept a date here.
  * @param namesHolders whether the shard has {@link FeatureLevel#SESSION_HOLDERS}. Only an answer to a gateway says so.
  */
 public record SessionRecord(
@@ -21,7 +19,7 @@ public record SessionRecord(
         long lastReportPosition,
         boolean firmHasFormerNotes,
         List<Stored> values,
-        long guardMark,
+        GuardMarks guardMarks,
         boolean namesHolders) {
     /** The most records that one message may read or write. */
     public static final int MAX_IN_A_MESSAGE = 2048;
@@ -29,6 +27,7 @@ public record SessionRecord(
     private static final int HAS_FORMER_NOTES = 1;
     private static final int NAMES_HOLDERS = 2;
     private static final int HAS_GUARD_MARK = 4;
+    private static final int HAS_UNTIED_ORDERS = 8;
 
     /** A value, with the position, epoch and time of the entry that set it. */
     public record Stored(SessionValue value, long position, int epoch, long timeMicros) {
@@ -50,7 +49,7 @@ public record SessionRecord(
             long lastReportPosition,
             boolean firmHasFormerNotes,
             List<Stored> values) {
-        this(position, reportNumber, lastReportPosition, firmHasFormerNotes, values, 0, false);
+        this(position, reportNumber, lastReportPosition, firmHasFormerNotes, values, GuardMarks.NONE, false);
     }
 
     public static SessionRecord read(ByteReader in) {
@@ -64,7 +63,10 @@ public record SessionRecord(
                 lastReportPosition,
                 (flags & HAS_FORMER_NOTES) != 0,
                 EncodedLists.readCounted(in, Stored::read),
-                (flags & HAS_GUARD_MARK) != 0 ? in.readWord(Long.BYTES) : 0,
+                new GuardMarks(
+                        (flags & HAS_GUARD_MARK) != 0 ? in.readWord(Long.BYTES) : 0,
+                        (flags & HAS_UNTIED_ORDERS) != 0 ? in.readVarLong() : 0,
+                        (flags & HAS_UNTIED_ORDERS) != 0 ? in.readVarLong() : 0),
                 (flags & NAMES_HOLDERS) != 0);
     }
 
@@ -75,7 +77,7 @@ public record SessionRecord(
                 lastReportPosition,
                 firmHasFormerNotes,
                 values,
-                guardMark,
+                guardMarks,
                 featureLevel >= FeatureLevel.SESSION_HOLDERS);
     }
 
@@ -83,12 +85,18 @@ public record SessionRecord(
         out.writeVarLong(position);
         out.writeVarLong(reportNumber);
         out.writeVarLong(lastReportPosition);
+        boolean hasUntiedOrders = guardMarks.holdersOrder() != 0 || guardMarks.sharersOrder() != 0;
         out.writeByte((firmHasFormerNotes ? HAS_FORMER_NOTES : 0)
                 | (namesHolders ? NAMES_HOLDERS : 0)
-                | (guardMark != 0 ? HAS_GUARD_MARK : 0));
+                | (guardMarks.decided() != 0 ? HAS_GUARD_MARK : 0)
+                | (hasUntiedOrders ? HAS_UNTIED_ORDERS : 0));
         EncodedLists.writeCounted(values, Stored::write, out);
-        if (guardMark != 0) {
-            out.writeWord(guardMark, Long.BYTES);
+        if (guardMarks.decided() != 0) {
+            out.writeWord(guardMarks.decided(), Long.BYTES);
+        }
+        if (hasUntiedOrders) {
+            out.writeVarLong(guardMarks.holdersOrder());
+            out.writeVarLong(guardMarks.sharersOrder());
         }
     }
 

@@ -19,7 +19,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         GENERATION,
         /** Its version is the greatest {@linkplain Generation#rankOf rank} that has been given, and it has no text. */
         RANK,
-        /** Only of feature level 7. Its version becomes {@link SessionRecord#guardMark}, and the value itself is not kept. */
+        /** Only of feature level 7. Its version becomes {@link GuardMarks#decided}, and the value itself is not kept. */
         GUARD_DATE,
         /** Only 0.4.0 wrote and read it. The latest {@link #MAX_KEPT} values are kept, since the state's hash covers them. */
         FAILED_IDS,

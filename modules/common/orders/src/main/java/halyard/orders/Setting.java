@@ -247,13 +247,41 @@ public sealed interface Setting extends Control {
     }
 
     /** How long a session may be away before its orders are cancelled, or 0 for ever. */
-    record Guard(int session, int graceMs) implements Setting {
+    record Guard(int session, int graceMs, GuardScope scope) implements Setting {
         public static final int MIN_GRACE_MS = 500;
         public static final int MAX_GRACE_MS = 3_600_000;
 
         public Guard {
             require(session > 0 && SessionKey.number(session) != 0, "there is no such session");
             require(graceMs == 0 || problem(graceMs) == null, "a grace period is out of range");
+        }
+
+        public Guard(int session, int graceMs) {
+            this(session, graceMs, GuardScope.TIED_ORDERS);
+        }
+
+        /** The period after which it takes tied orders, or 0. */
+        public int tiedGraceMs() {
+            return scope.sparesTied() ? 0 : graceMs;
+        }
+
+        /** What an entry that an order has put ahead of itself makes of it. */
+        public Guard after(Guard entry) {
+            return isDefault() || entry.isDefault() ? entry : new Guard(session, entry.graceMs, scope.takingTied());
+        }
+
+        /** A stale request changes no guard, and starts one that takes nothing until it is {@link #covering}. */
+        public Guard after(GuardDecision request) {
+            if (request.isCurrent()) {
+                var set = new GuardScope(false, scope.coveredAt(), request.core(), request.isPresent());
+                return new Guard(session, request.graceMs(), set);
+            }
+            return isDefault() ? new Guard(session, request.graceMs(), GuardScope.NOTHING) : this;
+        }
+
+        /** It takes the untied orders from before a position too. */
+        public Guard covering(long position) {
+            return new Guard(session, graceMs, scope.covering(position));
         }
 
         /** Why a client can't ask for this grace period, or null. */

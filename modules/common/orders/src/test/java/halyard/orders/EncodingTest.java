@@ -82,6 +82,22 @@ class EncodingTest {
     }
 
     @Property
+    void anActionKeepsItsTieBesideAnySession(
+            @ForAll @IntRange int session, @ForAll boolean ties, @ForAll boolean releases) {
+        var action = new Action();
+        action.clientId.setText("a");
+        action.session = session;
+        action.ties = ties;
+        action.releases = releases;
+        UnsafeBuffer bytes = encoded(action);
+        var read = new Action();
+
+        read.read(new ByteReader().wrap(bytes, 0, bytes.capacity()));
+
+        assertThat(read).usingRecursiveComparison().isEqualTo(action);
+    }
+
+    @Property
     void aSequencedActionMayDifferOnlyInWhatAPrimarySets(
             @ForAll @IntRange(min = 1, max = ClientId.MAX_TEXT_LENGTH) int idLength,
             @ForAll ActionKind kind,

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connection the core's own number for it
  * @param graceMs that it wants for cancel-on-disconnect, or 0
- * @param request null unless that period is to be put in force
+ * @param request null unless that period is to be put in force at feature level 8. Later there is {@link GuardRequest}.
  * @param leftNs only of {@link Kind#LEFT}, on the gateway's clock
  */
 public record PresenceEntry(
@@ -26,6 +26,9 @@ public record PresenceEntry(
         long leftNs) {
     public static final int MAX_IN_A_MESSAGE = 1024;
 
+    /** In the answer Unguarded: naming the connection again would not help. */
+    public static final long FOR_GOOD = Long.MAX_VALUE;
+
     public enum Kind {
         CLOSED,
         /** It is open, but doesn't keep a guard from running out: it has no grace period, or is silent. */
@@ -37,7 +40,7 @@ public record PresenceEntry(
     }
 
     /**
-     * A request for cancel-on-disconnect.
+     * A request for cancel-on-disconnect at feature level 8.
      *
      * @param holder its own generation. A connection without one gives the holder that its gateway knew of when it asked.
      * @param disconnect the position of the last one that the connection heard of while it was present, or 0

@@ -7,6 +7,7 @@ import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FilePartDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
+import halyard.shardprotocol.sbe.GuardAnswerDecoder;
 import halyard.shardprotocol.sbe.GuardedDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.LaterGenerationDecoder;
@@ -64,6 +65,7 @@ public final class ReplicaFrames {
             case UndecidedDecoder.TEMPLATE_ID -> holds(frame, header, UndecidedDecoder.BLOCK_LENGTH, NO_DATA);
             case CreditDecoder.TEMPLATE_ID -> holds(frame, header, CreditDecoder.BLOCK_LENGTH, NO_DATA);
             case GuardedDecoder.TEMPLATE_ID -> holds(frame, header, GuardedDecoder.BLOCK_LENGTH, NO_DATA);
+            case GuardAnswerDecoder.TEMPLATE_ID -> holds(frame, header, GuardAnswerDecoder.BLOCK_LENGTH, NO_DATA);
             case RanksDecoder.TEMPLATE_ID -> holds(frame, header, RanksDecoder.BLOCK_LENGTH, BYTES);
             case UnguardedDecoder.TEMPLATE_ID -> holds(frame, header, UnguardedDecoder.BLOCK_LENGTH, NO_DATA);
             case LaterGenerationDecoder.TEMPLATE_ID ->

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** What goes before each action in a Submits message. Mutable and reused. */
 public final class SubmitEntry {
     /** Room that {@link #write} and the action need. */
-    public static final int MAX_ENCODED_LENGTH = 48 + Naming.MAX_ENCODED_LENGTH + Action.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 58 + Naming.MAX_ENCODED_LENGTH + Action.MAX_ENCODED_LENGTH;
+
+    /** See {@link #firstOrderSeen}. */
+    public static final long NOT_FIRST = -1;
 
     private static final int RESUBMISSION = 1;
     private static final int HAS_GRACE = 2;
@@ -17,6 +20,7 @@ public final class SubmitEntry {
     private static final int MAY_BE_ROOT = 16;
     private static final int KEEPS_GUARD = 32;
     private static final int FOLLOWS_MASS_CANCEL = 64;
+    private static final int IS_FIRST_ORDER = 128;
     private static final int LIFE_SHIFT = 10;
     private static final int LIFE_BYTES = 3;
     private static final long MAX_LIFE = (1 << (LIFE_BYTES * Byte.SIZE)) - 1;
@@ -25,12 +29,17 @@ public final class SubmitEntry {
     public long attempt;
 
     public boolean resubmission;
-    /** The session's grace period for cancel-on-disconnect, or 0. Any action but a cancel puts it in force, and a new order ends it. */
+    /** The session's grace period for cancel-on-disconnect, or 0. Any action but a cancel puts it in force. */
     public int graceMs;
     /** Its connection's, or 0 for a sharer's action. */
     public long generation;
     /** It came by no connection of its session, whose cancel-on-disconnect therefore stays as it is. */
     public boolean keepsGuard;
+    /**
+     * Only of a new order whose connection lacks the option, and has yet to {@linkplain Action#releases release} on this shard: the
+     * position that its gateway knew on reading it. A release before 0.6.0 can't read it.
+     */
+    public long firstOrderSeen = NOT_FIRST;
     /** It is refused if a mass cancel that its session sent on this link is, from the last one that followed none. */
     public boolean followsMassCancel;
     /** How long after the message's sentNs anything but a cancel may be sequenced. It is sent as 17 s at most. */
@@ -52,6 +61,7 @@ public final class SubmitEntry {
                 | (generation == 0 ? 0 : HAS_GENERATION)
                 | (mayBeRoot ? MAY_BE_ROOT : 0)
                 | (keepsGuard ? KEEPS_GUARD : 0)
+                | (firstOrderSeen == NOT_FIRST ? 0 : IS_FIRST_ORDER)
                 | (followsMassCancel ? FOLLOWS_MASS_CANCEL : 0);
         out.writeWord(life << Byte.SIZE | flags, 1 + LIFE_BYTES);
 
@@ -60,6 +70,9 @@ public final class SubmitEntry {
         }
         if (graceMs != 0) {
             out.writeVarLong(graceMs);
+        }
+        if (firstOrderSeen != NOT_FIRST) {
+            out.writeVarLong(firstOrderSeen);
         }
         if (naming != null) {
             naming.write(out);
@@ -76,6 +89,7 @@ public final class SubmitEntry {
         followsMassCancel = (word & FOLLOWS_MASS_CANCEL) != 0;
         generation = (word & HAS_GENERATION) == 0 ? 0 : in.readWord(Long.BYTES);
         graceMs = (word & HAS_GRACE) == 0 ? 0 : in.readVarInt();
+        firstOrderSeen = (word & IS_FIRST_ORDER) == 0 ? NOT_FIRST : in.readVarLong();
         naming = (word & HAS_NAMING) == 0 ? null : namingRead;
         if (naming != null) {
             naming.read(in);

@@ -190,9 +190,10 @@ public final class Books {
         return count;
     }
 
-    /** A later quote keeps none of these sides, since it would go with them. */
-    public void setSweptQuotes(SweptQuotes swept) {
-        quotes.swept = swept;
+    /** A later quote keeps no side that is swept, since it would go with it. No amendment changes what a disconnect takes. */
+    public void setSweptOrders(SweptOrders byAny, SweptOrders byDisconnects) {
+        quotes.swept = byAny;
+        matcher.disconnected = byDisconnects;
     }
 
     /** Whether {@link #cancel} would find anything. Unlike {@link #isOpen}, it knows quotes. */

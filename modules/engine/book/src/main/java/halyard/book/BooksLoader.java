@@ -109,6 +109,7 @@ public final class BooksLoader {
         int created = table.create(
                 order.account, order.instrument, order.clientId, order.side, order.postOnly, order.forTheDay);
         long at = table.at(created);
+        Order.setUntied(at, order.isUntied);
         resting.admit(book, created, at, order.session, order.orderId);
         if (order.trail.exists) {
             resting.trails().write(at, order.trail.latestId, order.trail.value);

@@ -15,6 +15,7 @@ import halyard.book.resting.RestingOrders;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
+import halyard.orders.FeatureLevel;
 import halyard.orders.OrderDetails;
 import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
@@ -36,6 +37,8 @@ final class Matcher {
     private final Refusals refusals;
     private final Steps steps;
     private final Match match;
+
+    SweptOrders disconnected = SweptOrders.NONE;
 
     Matcher(RestingOrders resting, Rules rules, Refusals refusals, Steps steps, Match match) {
         this.rules = rules;
@@ -152,6 +155,9 @@ final class Matcher {
             return reserves ? Outcome.RESERVED : Outcome.REFUSED_NO_OPEN_ORDER;
         }
         long at = orders.at(order);
+        if (action.ties && !disconnected.includes(at)) {
+            takeTieOf(action, book, order);
+        }
         steps.describe(at, result);
         Outcome refusal = refusals.ofAmendment(market, book, action, at);
         long open = openQuantityAskedFor(action, at);
@@ -170,6 +176,18 @@ final class Matcher {
             result.orderPrice = resting.limitOf(resting.ladderOf(book, at), at);
         }
         return shrink(book, order, action, open, result);
+    }
+
+    /** An action has no say in another session's cancel-on-disconnect. */
+    void takeTieOf(Action action, long book, int order) {
+        long at = orders.at(order);
+        if (Order.session(at) == action.session && Order.has(at, Order.UNTIED) != unties(action)) {
+            resting.setUntied(resting.ladderOf(book, at), order, at, unties(action));
+        }
+    }
+
+    private boolean unties(Action action) {
+        return !action.ties && rules.featureLevel() >= FeatureLevel.SEEN_GUARDS;
     }
 
     /** A replace always makes a parked stop the youngest. */
@@ -258,6 +276,7 @@ final class Matcher {
                 timeInForce.isPostOnly(),
                 timeInForce.isForTheDay());
         long at = orders.at(order);
+        Order.setUntied(at, unties(action));
         resting.admit(book, order, at, action.session, result.sequence);
 
         if (action.hasTerms()) {

@@ -34,7 +34,7 @@ final class Quotes {
     /** The account's quotes that are still open. */
     private final int[] standing = new int[SIDES.length];
 
-    SweptQuotes swept = (session, account, instrument, orderId) -> false;
+    SweptOrders swept = SweptOrders.NONE;
 
     Quotes(Parts parts, Consequences consequences) {
         this.parts = parts;
@@ -88,6 +88,7 @@ final class Quotes {
         for (Action side : asked) {
             side.reservation = quote.reservation;
             side.session = quote.session;
+            side.ties = quote.ties;
             side.account = quote.account;
             side.instrument = quote.instrument;
             side.clientId.set(quote.clientId);
@@ -131,8 +132,7 @@ final class Quotes {
         return side.quantity > 0
                 && !side.reservation
                 && parts.matcher().keepsPriority(book, at, side.price, side.quantity)
-                && !(hasWholeQuotes()
-                        && swept.includes(Order.session(at), side.account, side.instrument, Order.orderId(at)));
+                && !(hasWholeQuotes() && swept.includes(at));
     }
 
     private Outcome set(Market market, long book, Action side, int kept, Result result) {
@@ -156,6 +156,7 @@ final class Quotes {
     private Outcome shrink(long book, int kept, Action side, Result result) {
         long at = orders.at(kept);
         long lost = Order.openQuantity(at) - side.quantity;
+        parts.matcher().takeTieOf(side, book, kept);
         Outcome outcome = parts.matcher().shrink(book, kept, side, side.quantity, result);
         if (lost > 0 && Order.session(at) != side.session && hasWholeQuotes()) {
             parts.match().tellLoss(kept, lost, result);

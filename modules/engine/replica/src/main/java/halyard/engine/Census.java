@@ -5,6 +5,8 @@ import halyard.book.records.FirmOrderCounts;
 import halyard.book.weights.BookWeights;
 import halyard.engine.matcher.MatchedState;
 import halyard.orders.Era;
+import halyard.orders.HistoryCuts;
+import java.util.List;
 
 /**
  * What the matcher publishes of its books, for any thread to read. Counts that are read after {@link #offset} cover at
@@ -19,6 +21,7 @@ public final class Census {
     private volatile int epoch;
     private volatile int featureLevel;
     private volatile boolean barsOrders;
+    private volatile HistoryCuts cuts = new HistoryCuts();
 
     public Census(MatchedState state) {
         byFirm = state.books.firmOrderCounts();
@@ -38,6 +41,7 @@ public final class Census {
         boolean bars = state.books.rules().definitions().cuts().barring() != null;
         if (bars != barsOrders || epoch != state.journalEpoch || featureLevel != state.featureLevel()) {
             barsOrders = bars;
+            cuts = state.books.rules().definitions().cuts().precededBy(List.of());
             epoch = state.journalEpoch;
             featureLevel = state.featureLevel();
         }
@@ -48,13 +52,18 @@ public final class Census {
         return offset;
     }
 
-    /** {@link #barsOrders}, when read after this, covers that era's start. */
+    /** {@link #barsOrders} and {@link #cuts}, when read after this, cover that era's start. */
     public int era() {
         return Era.of(epoch);
     }
 
     public boolean barsOrders() {
         return barsOrders;
+    }
+
+    /** A copy. */
+    public HistoryCuts cuts() {
+        return cuts;
     }
 
     public int featureLevel() {

@@ -5,7 +5,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
 public final class Progress {
-    public static final int ENCODED_LENGTH = 17 * Long.BYTES;
+    public static final int ENCODED_LENGTH = 18 * Long.BYTES;
 
     /** The end of the last batch that was matched. */
     public long journalOffset;
@@ -26,6 +26,7 @@ public final class Progress {
     public int instrumentLimit;
 
     public int directoryVersion;
+    public int featureLevel;
 
     // As the history counts them.
     public long unorderedIds;
@@ -59,6 +60,7 @@ public final class Progress {
         out.putLong(112, venueWork);
         out.putLong(120, missedCloses);
         out.putLong(128, trailsWholeFrom);
+        out.putLong(136, featureLevel);
     }
 
     public void read(DirectBuffer in) {
@@ -79,5 +81,6 @@ public final class Progress {
         venueWork = in.getLong(112);
         missedCloses = in.getLong(120);
         trailsWholeFrom = in.getLong(128);
+        featureLevel = (int) in.getLong(136);
     }
 }

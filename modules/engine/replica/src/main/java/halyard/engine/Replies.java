@@ -19,6 +19,7 @@ import halyard.replication.Levels;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.shardprotocol.EventFanOut;
+import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.Resolution;
@@ -32,6 +33,7 @@ import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.FirstIdEncoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
+import halyard.shardprotocol.sbe.GuardAnswerEncoder;
 import halyard.shardprotocol.sbe.GuardedEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.LaterGenerationEncoder;
@@ -114,6 +116,15 @@ public final class Replies {
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .connection(connection)
                 .disconnect(disconnect)
+                .limit());
+    }
+
+    public void guardAnswer(GuardRequest request, int graceMs) {
+        link.commit(new GuardAnswerEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .session(request.session())
+                .request(request.number())
+                .graceMs(graceMs)
                 .limit());
     }
 
@@ -250,6 +261,7 @@ public final class Replies {
                 .diskLookups(state.diskLookups)
                 .missedCloses(state.missedCloses)
                 .trailsWholeFrom(state.trailsWholeFrom)
+                .featureLevel((short) state.featureLevel)
                 .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)
                 .counts(replication.counts() ? Bool.YES : Bool.NO)
                 .tenancy(replication.tenancies().own());

@@ -51,7 +51,7 @@ class InternalErrorTest {
     void aFaultWhileAPresenceIsJournaledIsNotBlamedOnItsSender() {
         ShardLink link = shard.connect(shard.primary());
         shard.onLoopCall = () -> {
-            if (TestShard.isInside("InboundLink", "read") && TestShard.isInside("Sequencer", "appendGuard")) {
+            if (TestShard.isInside("InboundLink", "read") && TestShard.isInside("GuardRequests", "decide")) {
                 throw new IllegalArgumentException("a bug");
             }
         };

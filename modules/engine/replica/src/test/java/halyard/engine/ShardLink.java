@@ -25,11 +25,14 @@ import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.EraPosition;
+import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.SessionWrite;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
+import halyard.shardprotocol.sbe.AskGuardsEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfEncoder;
@@ -308,14 +311,21 @@ public final class ShardLink implements LinkHandler {
 
     /** Asks for cancel-on-disconnect. */
     void arm(int session, int graceMs) {
-        var entry = new PresenceEntry(
-                PresenceEntry.Kind.PRESENT, session, 1, 0, graceMs, new PresenceEntry.Request(0, 0), 0);
+        var entry = new PresenceEntry(PresenceEntry.Kind.PRESENT, session, 1, 0, graceMs, null, 0);
         byte[] bytes = EncodedLists.encode(List.of(entry), PresenceEntry::write);
         send(frame -> new PresenceEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .startsAnew(Bool.YES)
                 .asOfNs(loop.nanoTime())
                 .putChanges(bytes, 0, bytes.length)
+                .limit());
+        var seenAll = new EraPosition(0, Long.MAX_VALUE);
+        var request = new GuardRequest(session, 1, 0, graceMs, seenAll, seenAll, true, false);
+        byte[] asked = EncodedLists.encode(List.of(request), GuardRequest::write);
+        send(frame -> new AskGuardsEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .core(1)
+                .putRequests(asked, 0, asked.length)
                 .limit());
     }
 

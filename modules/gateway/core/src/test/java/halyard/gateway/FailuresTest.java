@@ -12,6 +12,7 @@ import halyard.gateway.session.GatewayCore;
 import halyard.gateway.session.Session;
 import halyard.gateway.session.Tenure;
 import halyard.orders.Site;
+import halyard.shardprotocol.GuardRequest;
 import halyard.venue.Firm;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -87,6 +88,29 @@ class FailuresTest {
 
         assertThat(venue.survived).hasSize(1);
         assertThat(core.canReach(0)).isTrue();
+    }
+
+    @Test
+    void norDoesItDropAnotherSessionsRequestForCancelOnDisconnect() {
+        venue.survives = true;
+        GatewayCore core = venue.startCore();
+        for (int number : List.of(1, 2)) {
+            Session session = core.open(
+                    Objects.requireNonNull(core.authenticate(TestVenue.KEY)),
+                    number,
+                    List.of(),
+                    LookupsTest.deafClient());
+            session.tenure.begin(Tenure.Claim.SHARES);
+            session.generation = number == 1 ? -1 : 0;
+            session.tenure.cancelOnDisconnect(1000L * number);
+        }
+
+        venue.run(1000);
+
+        assertThat(venue.survived).hasSize(1);
+        assertThat(venue.shard.replicas.stream().flatMap(replica -> replica.guardRequests.stream()))
+                .singleElement()
+                .returns(2000, GuardRequest::graceMs);
     }
 
     @Test

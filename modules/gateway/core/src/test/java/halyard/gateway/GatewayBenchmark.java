@@ -11,6 +11,7 @@ import halyard.gateway.base.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.BookChange;
 import halyard.orders.Definitions;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
@@ -118,6 +119,7 @@ final class GatewayBenchmark implements Loop {
                 .phase(Phase.PRIMARY)
                 .epoch(3)
                 .silenceNs(0)
+                .featureLevel((short) FeatureLevel.CURRENT)
                 .note("")
                 .limit());
         echoFilter(1);

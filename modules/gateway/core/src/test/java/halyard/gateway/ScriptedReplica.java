@@ -20,11 +20,13 @@ import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.EventFanOut;
+import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.SessionWrite;
 import halyard.shardprotocol.SubmitEntry;
+import halyard.shardprotocol.sbe.AskGuardsDecoder;
 import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
@@ -123,6 +125,8 @@ final class ScriptedReplica implements Duty {
     final List<PresenceEntry> presenceLog = new ArrayList<>();
 
     /** What its frames' headers say that it knows. */
+    final List<GuardRequest> guardRequests = new ArrayList<>();
+
     int featureLevel = FeatureLevel.CURRENT;
 
     boolean givesUpLookups;
@@ -316,6 +320,11 @@ final class ScriptedReplica implements Duty {
                                 presenceLog.add(change);
                             });
                 }
+                case AskGuardsDecoder.TEMPLATE_ID ->
+                    guardRequests.addAll(EncodedLists.readAll(
+                            bytesAt(frame, in.encodedLength() + in.blockLength()),
+                            GuardRequest.MAX_IN_A_MESSAGE,
+                            GuardRequest::read));
                 case AskRanksDecoder.TEMPLATE_ID -> rank(new AskRanksDecoder().wrapAndApplyHeader(frame, 0, in));
                 case QuerySessionsDecoder.TEMPLATE_ID -> {
                     sessionQueries++;
@@ -365,6 +374,7 @@ final class ScriptedReplica implements Duty {
                             shard.books.rules().definitions().directory().version())
                     .timeMicros(loop.wallMicros())
                     .trailsWholeFrom(1)
+                    .featureLevel((short) featureLevel)
                     .lacksIndex(lacksIndex ? Bool.YES : Bool.NO)
                     .note("")
                     .limit());

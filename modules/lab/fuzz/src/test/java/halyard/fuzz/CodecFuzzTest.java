@@ -12,9 +12,11 @@ import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.GuardDecision;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
 import halyard.orders.Result;
+import halyard.orders.Setting;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +40,8 @@ class CodecFuzzTest {
                 new Control.Disconnect(List.of(1, 2)),
                 new Control.CancelOrder(7, 3, 1, request.id()),
                 new Control.EndSweep(7),
+                new GuardDecision(1, 500, 7, true, true, -1, true),
+                new Setting.Guard(1, 500).covering(7),
                 new Control.Swept(7, CancelCause.MASS_CANCEL, 1, request, 2));
         Stream<Consumer<EventWriter>> controls =
                 Stream.concat(Actions.settings().stream(), steps).map(control -> writer -> writer.control(control));

@@ -10,8 +10,11 @@ import halyard.orders.EncodedLists;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
+import halyard.shardprotocol.EraPosition;
+import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.SubmitEntry;
+import halyard.shardprotocol.sbe.AskGuardsEncoder;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
@@ -258,7 +261,15 @@ class ReplicaPortFuzzTest {
                             .putSettings(bytes, 0, bytes.length)
                             .limit());
         });
-        return Stream.concat(Stream.of(massCancel, query), changes);
+        var seen = new EraPosition(0, 7);
+        byte[] guards = EncodedLists.encode(
+                List.of(new GuardRequest(SessionKey.of(1, 9), 1, 1, 500, seen, seen, true, false)),
+                GuardRequest::write);
+        byte[] askGuards = Frames.encode(frame -> new AskGuardsEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .putRequests(guards, 0, guards.length)
+                .limit());
+        return Stream.concat(Stream.of(massCancel, query, askGuards), changes);
     }
 
     static byte[] hello() {

@@ -93,11 +93,20 @@ public final class ReferenceBooks {
         step.ruling().trades().forEach(trade -> fills.accept(trade.toFill()));
     }
 
-    /** For a mass cancel or a disconnect, whose cancels the caller makes. The instrument 0 is each. */
+    /** For a mass cancel, whose cancels the caller makes. The instrument 0 is each. */
     public void startSweep(int instrument, Predicate<RestingOrder.Owner> owners) {
         for (Market market : instrument == 0 ? markets.values() : List.of(market(instrument))) {
             market.sweeps.start(Cause.OPERATOR, order -> owners.test(order.owner()));
         }
+    }
+
+    /** The caller makes its cancels too. It may spare some of its sessions' orders, so it has an end. */
+    public void startDisconnect(long name, Predicate<RestingOrder.Owner> owners) {
+        markets.values().forEach(market -> market.sweeps.startDisconnect(name, order -> owners.test(order.owner())));
+    }
+
+    public void endDisconnect(long name) {
+        markets.values().forEach(market -> market.sweeps.endDisconnect(name));
     }
 
     public long nowMicros() {

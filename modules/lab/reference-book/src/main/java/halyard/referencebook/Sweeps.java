@@ -1,6 +1,7 @@
 package halyard.referencebook;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -9,6 +10,8 @@ import java.util.function.Predicate;
 final class Sweeps {
     private final Market market;
     private final SortedMap<Long, Input.Cancel> owed = new TreeMap<>();
+    /** By the name of each disconnect under way, the orders that it may or may not take. */
+    private final Map<Long, List<Long>> disconnects = new TreeMap<>();
 
     Sweeps(Market market) {
         this.market = market;
@@ -23,8 +26,21 @@ final class Sweeps {
         }
     }
 
+    void startDisconnect(long name, Predicate<RestingOrder> isOfItsSessions) {
+        disconnects.put(
+                name,
+                market.openOrders().stream()
+                        .filter(isOfItsSessions)
+                        .map(RestingOrder::id)
+                        .toList());
+    }
+
+    void endDisconnect(long name) {
+        disconnects.remove(name);
+    }
+
     boolean covers(RestingOrder order) {
-        return owed.containsKey(order.id());
+        return owed.containsKey(order.id()) || disconnects.values().stream().anyMatch(ids -> ids.contains(order.id()));
     }
 
     List<Input.Cancel> owed() {

@@ -38,8 +38,13 @@ final class ControlAudit {
             int epoch,
             Predicate<RestingOrder.Owner> owners,
             int instrument,
-            Map<Integer, Long> sequences) {
+            Map<Integer, Long> sequences,
+            Set<GuardAudit.OrderRef> spared) {
         boolean covers(int on, RestingOrder.Owner owner, long orderId) {
+            return reaches(on, owner, orderId) && !spared.contains(new GuardAudit.OrderRef(on, orderId));
+        }
+
+        boolean reaches(int on, RestingOrder.Owner owner, long orderId) {
             return (instrument == 0 || instrument == on)
                     && owners.test(owner)
                     && orderId <= sequences.getOrDefault(on, 0L);
@@ -75,7 +80,7 @@ final class ControlAudit {
     boolean isQuiet() {
         return IntStream.range(0, venue.venue.shardCount())
                 .mapToObj(this::replay)
-                .allMatch(replay -> replay.sweeps.isEmpty() && replay.guarded.isEmpty());
+                .allMatch(replay -> replay.sweeps.isEmpty() && replay.guards.isEmpty());
     }
 
     /** {@code hasLeft} picks the sessions that can have no open order any more. */
@@ -90,8 +95,8 @@ final class ControlAudit {
                 client.statusAudits()
                         .forEach(audit -> audit.verify(replay.shard, replay.statusChanges, readThrough, venue.tally));
             }
-            replay.requireGone(
-                    new Sweep(CancelCause.DISCONNECT, 0, owner -> hasLeft.test(owner.session()), 0, replay.sequences));
+            replay.requireGone(new Sweep(
+                    CancelCause.DISCONNECT, 0, owner -> hasLeft.test(owner.session()), 0, replay.sequences, Set.of()));
         }
         require(accepted.isEmpty(), "settings were accepted and are not in the history: " + accepted);
         require(answered.isEmpty(), "mass cancels were answered otherwise than they ended: " + answered);
@@ -123,7 +128,7 @@ final class ControlAudit {
         final List<Accepted> accepted = new ArrayList<>();
         final Set<Answered> answered = new HashSet<>();
         final Map<Long, Sweep> sweeps = new TreeMap<>();
-        final Set<Integer> guarded = new HashSet<>();
+        final GuardAudit guards = new GuardAudit();
         final Map<Integer, Long> sequences = new TreeMap<>();
 
         final List<StatusChange> statusChanges = new ArrayList<>();
@@ -146,6 +151,7 @@ final class ControlAudit {
 
         void onEvent(EventReader event) {
             boolean isSwept = steps.onEvent(event);
+            guards.onEvent(event, () -> isInADisconnect(event.action, event.result.orderId));
             if (event.kind == EventKind.ACTION) {
                 onAction(event, isSwept);
             } else if (event.kind == EventKind.CONTROL) {
@@ -167,6 +173,13 @@ final class ControlAudit {
                                 !sweep.covers(instrument, order.owner(), order.id()),
                                 order + " outlived " + sweep.cause));
             }
+        }
+
+        private boolean isInADisconnect(Action amendment, long orderId) {
+            var owner = new RestingOrder.Owner(amendment.account, amendment.session, amendment.refId);
+            return sweeps.values().stream()
+                    .anyMatch(sweep -> sweep.cause == CancelCause.DISCONNECT
+                            && sweep.reaches(amendment.instrument, owner, orderId));
         }
 
         private void onAction(EventReader event, boolean isSwept) {
@@ -198,9 +211,19 @@ final class ControlAudit {
                 });
             } else if (control instanceof Control.Disconnect gone) {
                 List<Integer> swept =
-                        gone.sessions().stream().filter(guarded::contains).toList();
-                if (guarded.removeAll(swept)) {
-                    start(event, CancelCause.DISCONNECT, 0, owner -> swept.contains(owner.session()));
+                        gone.sessions().stream().filter(guards::has).toList();
+                if (!swept.isEmpty()) {
+                    Predicate<RestingOrder.Owner> owners = owner -> swept.contains(owner.session());
+                    books.startDisconnect(event.position, owners);
+                    sweeps.put(
+                            event.position,
+                            new Sweep(
+                                    CancelCause.DISCONNECT,
+                                    event.epoch,
+                                    owners,
+                                    0,
+                                    Map.copyOf(sequences),
+                                    guards.runOut(swept)));
                 }
             } else if (control instanceof MarketControl.BlockAccount block) {
                 if (!block.blocked()) {
@@ -232,19 +255,19 @@ final class ControlAudit {
                         0,
                         owner -> dayOrders.contains(new DayOrder(owner.account(), owner.name())));
             }
-            Set<Integer> subjects = setting instanceof Setting.Guard
-                    ? guarded
-                    : setting instanceof Setting.Block ? blocked : new HashSet<>();
-            if (setting.isDefault()) {
-                subjects.remove(setting.subject());
-            } else if (subjects.add(setting.subject()) && setting instanceof Setting.Block) {
-                start(event, CancelCause.BLOCK, 0, owner -> true);
+            if (setting instanceof Setting.Block block) {
+                if (!block.blocked()) {
+                    blocked.remove(block.firm());
+                } else if (blocked.add(block.firm())) {
+                    start(event, CancelCause.BLOCK, 0, owner -> true);
+                }
             }
         }
 
         private void start(EventReader event, CancelCause cause, int instrument, Predicate<RestingOrder.Owner> owners) {
-            sweeps.put(event.position, new Sweep(cause, event.epoch, owners, instrument, Map.copyOf(sequences)));
-            if (cause == CancelCause.MASS_CANCEL || cause == CancelCause.DISCONNECT) {
+            sweeps.put(
+                    event.position, new Sweep(cause, event.epoch, owners, instrument, Map.copyOf(sequences), Set.of()));
+            if (cause == CancelCause.MASS_CANCEL) {
                 books.startSweep(instrument, owners);
             }
         }
@@ -252,6 +275,7 @@ final class ControlAudit {
         private void onSwept(EventReader event, Control.Swept swept) {
             Sweep sweep = Objects.requireNonNull(sweeps.remove(swept.sweep()), "a sweep ended that never began");
             requireGone(sweep);
+            books.endDisconnect(swept.sweep());
             uncounted -= swept.cancelled();
             require(uncounted == 0 || (uncounted > 0 && !sweeps.isEmpty()), swept + " has a wrong count");
             answered.add(new Answered(

@@ -69,6 +69,41 @@ final class DebtsTest extends FixScenario {
         assertThat(openOrders()).isOne();
     }
 
+    /** The holder that its gateway knew of is lost with the history. */
+    @ParameterizedTest
+    @EnumSource(names = {"RESUME", "RECOVER"})
+    void aSharersGuardOutlivesTheHistoryThatItHadSeen(Cause cause) {
+        logOnWithOrder(Site.NORTH).close();
+        FakeDisk backup = backUp();
+        PlainClient lost = logOn(Site.NORTH);
+        lost.buy("lost");
+        lost.awaitAnswer("lost");
+        lost.close();
+        PlainClient sharer = share(Site.SOUTH);
+        cutOff();
+        askAndLeave(sharer);
+
+        bringAbout(cause, backup);
+        rejoin();
+
+        assertThat(openOrders()).isZero();
+    }
+
+    @Test
+    void butItHasNotSeenWhatTakesThePlaceOfThatHistory() {
+        FakeDisk backup = backUp();
+        fillTheJournal();
+        PlainClient sharer = share(Site.SOUTH);
+        cutOff();
+        askAndLeave(sharer);
+
+        bringAbout(Cause.RESUME, backup);
+        report("later");
+        rejoin();
+
+        assertThat(openOrders()).isOne();
+    }
+
     @Test
     void aLostDisconnectDoesNotPassForALaterOne() {
         PlainClient holder = logOnWithOrder(Site.NORTH);

@@ -2,14 +2,10 @@ package halyard.simulator;
 
 import halyard.orders.Site;
 import halyard.venue.Service;
-import java.util.EnumSet;
-import java.util.Set;
 
 /** Two shards, for stories about FIX session 1. The first has the instrument I1. */
 abstract class FixScenario extends PlainScenario {
     static final String TERMS = "|1=1|55=I1|54=1|38=1|40=2|44=5";
-
-    private final Set<Site> served = EnumSet.noneOf(Site.class);
 
     @Override
     int shardCount() {
@@ -21,13 +17,6 @@ abstract class FixScenario extends PlainScenario {
         client.sendFix(1, type, fields);
         run(500);
         return client.heard.toString();
-    }
-
-    final void serveFix(Site site) {
-        if (served.add(site)) {
-            venue.gateway(site).serveText();
-            run(500);
-        }
     }
 
     final TextCaller logOnByFix(Site site, int session) {

@@ -132,8 +132,13 @@ final class OwedGuardTest extends PlainScenario {
         network.block(NORTH, WEST);
         network.block(Site.SOUTH.ordinal(), WEST);
         leaveWithGrace(client, 500);
+        PlainClient watcher = share(Site.SOUTH);
+        buyOverHttp("later");
+        run(200);
 
-        assertHealingJournalsNothing();
+        heal(false);
+
+        assertThat(watcher.heard).containsExactly("later RESTED");
     }
 
     @ParameterizedTest
@@ -174,7 +179,6 @@ final class OwedGuardTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("earlier-owed-period-beats-later")
     void andOneThatIsSilentButStillOpen() {
         askInACutAndFallSilent(500);
         leaveWithGrace(logOnWithNoRank(), 60_000);
@@ -204,7 +208,6 @@ final class OwedGuardTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("owed-guard-cancels-later-sharer")
     void itSparesWhatASharerHasSinceSentWithoutTheOption() {
         PlainClient asker = share(Site.WEST);
         cutOffWest();

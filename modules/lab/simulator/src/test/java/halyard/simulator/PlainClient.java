@@ -15,6 +15,7 @@ import halyard.clientprotocol.sbe.LaterGenerationDecoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MassCancelEncoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
+import halyard.clientprotocol.sbe.MassQuoteEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OriginCode;
@@ -161,6 +162,27 @@ final class PlainClient implements LinkHandler {
 
     void cancel(String id, String order) {
         submit(KindCode.CANCEL, id, order, 0);
+    }
+
+    /** Always of the same sides, so that those which stand are kept. */
+    void quote(String id) {
+        send(frame -> {
+            var quote = new MassQuoteEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .account(1)
+                    .resubmission(Bool.NO);
+            quote.entriesCount(1)
+                    .next()
+                    .request(numberFor(id))
+                    .deadlineNs(0)
+                    .bidPrice(90)
+                    .bidQuantity(5)
+                    .offerPrice(110)
+                    .offerQuantity(5)
+                    .instrument(instrument)
+                    .attemptTag(0);
+            return quote.clientId(id).limit();
+        });
     }
 
     void cancelAll(String id) {

@@ -6,8 +6,11 @@ import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Site;
+import halyard.venue.Service;
 import halyard.venue.Tuning;
+import java.util.EnumSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 
 /** One shard, led by North, for stories about one session whose connections are {@link PlainClient}s. */
@@ -19,6 +22,7 @@ abstract class PlainScenario {
     final FakeNetwork network = world.network();
     final SimulatedVenue venue = new SimulatedVenue(world, shardCount(), 1, 1, settings(), line -> {});
 
+    private final Set<Site> served = EnumSet.noneOf(Site.class);
     private int nextZone = Site.COUNT;
 
     int shardCount() {
@@ -45,7 +49,23 @@ abstract class PlainScenario {
                 tiny.maxOpenOrders());
     }
 
+    /** If not, each test calls {@link #openAt}. */
+    boolean opensByItself() {
+        return true;
+    }
+
     @BeforeEach
+    final void openUnlessLeftToTheTest() {
+        if (opensByItself()) {
+            open();
+        }
+    }
+
+    final void openAt(int featureLevel) {
+        venue.replicas.forEach(each -> each.replica().writeAtLevel(featureLevel));
+        open();
+    }
+
     final void open() {
         venue.awaitAllServing();
         run(500);
@@ -79,6 +99,24 @@ abstract class PlainScenario {
         client.buy("order");
         client.awaitAnswer("order");
         return client;
+    }
+
+    /** At South, in session 1. */
+    final void buyOverHttp(String id) {
+        serveFix(Site.SOUTH);
+        var caller = new TextCaller(venue, Site.SOUTH, Service.HTTP);
+        run(5);
+        caller.post(
+                "",
+                "'account': 1, 'instrument': 'I1', 'session': 1, 'side': 'buy', 'price': 5, 'quantity': 1, 'client_id': '%s'"
+                        .formatted(id));
+    }
+
+    final void serveFix(Site site) {
+        if (served.add(site)) {
+            venue.gateway(site).serveText();
+            run(500);
+        }
     }
 
     final void run(long ms) {

@@ -80,6 +80,7 @@ class PastBookTest {
     private static String encode(OpenOrder order) {
         byte[] bytes = new byte[2 * OpenOrder.MAX_ENCODED_LENGTH];
         var out = new ByteWriter().wrap(new UnsafeBuffer(bytes), 0);
+        order.isUntied = false; // A book doesn't show it.
         order.write(out);
         return HexFormat.of().formatHex(bytes, 0, out.offset());
     }

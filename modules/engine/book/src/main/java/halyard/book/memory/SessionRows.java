@@ -25,18 +25,29 @@ public final class SessionRows {
         /** See {@link SessionBytes}. */
         BYTES,
         GENERATION,
-        GENERATION_POSITION,
-        GUARD_MARK,
+        /** See {@link halyard.orders.GuardMarks}. */
+        HOLDERS_ORDER,
+        SHARERS_ORDER,
         /** Tells a view whether the session's record has changed since it was opened. It is 0 if there is no record. */
         STAMP,
-        RANK;
+        RANK,
+        // No order needs these, so they lie apart.
+        GENERATION_POSITION,
+        GUARD_MARK;
 
-        /** The last two have 32 bits and no sign, so that a row fits a cache line. */
+        /** These have 32 bits and no sign, so that a row fits a cache line. */
         private boolean isNarrow() {
             return this == STAMP || this == RANK;
         }
 
+        private boolean isCold() {
+            return compareTo(RANK) > 0;
+        }
+
         private int offset() {
+            if (isCold()) {
+                return (ordinal() - GENERATION_POSITION.ordinal()) * Long.BYTES;
+            }
             return ordinal() * Long.BYTES - (this == RANK ? Integer.BYTES : 0);
         }
     }
@@ -44,14 +55,18 @@ public final class SessionRows {
     public static final int END = -1;
 
     private static final int ROW_BYTES = Column.RANK.offset() + Integer.BYTES;
+    private static final int COLD_ROW_BYTES = Column.GUARD_MARK.offset() + Long.BYTES;
     // A column's ordinal is no constant to the compiler.
     private static final int ORDERS = Column.ORDERS.offset();
     private static final int REPORT_NUMBER = Column.REPORT_NUMBER.offset();
     private static final int REPORT_POSITION = Column.REPORT_POSITION.offset();
     private static final int STAMP = Column.STAMP.offset();
+    private static final int HOLDERS_ORDER = Column.HOLDERS_ORDER.offset();
+    private static final int SHARERS_ORDER = Column.SHARERS_ORDER.offset();
 
     private static final int BLOCK_ROWS = 256;
-    private static final int BLOCK_BYTES = BLOCK_ROWS * ROW_BYTES;
+    private static final int COLD_ROWS_AT = BLOCK_ROWS * ROW_BYTES;
+    private static final int BLOCK_BYTES = COLD_ROWS_AT + BLOCK_ROWS * COLD_ROW_BYTES;
     private static final long[] NO_BLOCKS = new long[(SessionKey.MAX_NUMBER + 1) / BLOCK_ROWS];
 
     final Pages source;
@@ -74,7 +89,7 @@ public final class SessionRows {
         if (block == 0) {
             return 0;
         }
-        long place = rowIn(block, session) + column.offset();
+        long place = placeIn(block, session, column);
         long value = column.isNarrow()
                 ? Integer.toUnsignedLong(UnsafeApi.getIntVolatile(null, place))
                 : UnsafeApi.getLongVolatile(null, place);
@@ -84,7 +99,7 @@ public final class SessionRows {
 
     public void set(int session, Column column, long value) {
         long block = blockOf(session);
-        long place = rowIn(block != 0 ? block : addBlock(session), session) + column.offset();
+        long place = placeIn(block != 0 ? block : addBlock(session), session, column);
         if (column.isNarrow()) {
             UnsafeApi.putIntRelease(null, place, (int) value);
         } else {
@@ -109,6 +124,12 @@ public final class SessionRows {
         UnsafeApi.putLongRelease(null, firmRow + REPORT_POSITION, position);
         Reference.reachabilityFence(this);
         return number;
+    }
+
+    /** Only once the order's report has been counted, which makes the row. */
+    public void noteUntiedOrder(int session, boolean isShared, long position) {
+        UnsafeApi.putLong(rowIn(blockOf(session), session) + (isShared ? SHARERS_ORDER : HOLDERS_ORDER), position);
+        Reference.reachabilityFence(this);
     }
 
     /** The place of a session's {@link Column#ORDERS}, which only the books' thread uses. */
@@ -146,6 +167,13 @@ public final class SessionRows {
 
     private static long rowIn(long block, int session) {
         return block + (long) (SessionKey.number(session) % BLOCK_ROWS) * ROW_BYTES;
+    }
+
+    private static long placeIn(long block, int session, Column column) {
+        long row = column.isCold()
+                ? block + COLD_ROWS_AT + (long) (SessionKey.number(session) % BLOCK_ROWS) * COLD_ROW_BYTES
+                : rowIn(block, session);
+        return row + column.offset();
     }
 
     private long addBlock(int session) {

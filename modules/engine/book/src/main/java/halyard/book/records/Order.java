@@ -24,7 +24,10 @@ public final class Order {
     /** It lies within the {@link #scope}, so that no client ID finds a quote. */
     public static final int QUOTE = 1 << 29;
 
-    private static final int INSTRUMENT_MASK = (QUOTE >>> FLAG_BITS) - 1;
+    /** See {@link halyard.orders.OpenOrder#isUntied}. */
+    public static final int UNTIED = 1 << 28;
+
+    private static final int INSTRUMENT_MASK = (UNTIED >>> FLAG_BITS) - 1;
     /** {@link halyard.orders.Action#MAX_QUANTITY} needs no more. Half of the stamp lies above each quantity. */
     private static final int QUANTITY_BITS = 40;
 
@@ -58,7 +61,7 @@ public final class Order {
 
     /** The account and the instrument. */
     public static long scope(long at) {
-        return (Memory.get(at, OWNER) & ~FOR_THE_DAY) >>> FLAG_BITS;
+        return (Memory.get(at, OWNER) & ~(FOR_THE_DAY | UNTIED)) >>> FLAG_BITS;
     }
 
     public static Side side(long at) {
@@ -175,6 +178,10 @@ public final class Order {
 
     public static void markAsQuote(long at) {
         Memory.set(at, OWNER, Memory.get(at, OWNER) | QUOTE);
+    }
+
+    public static void setUntied(long at, boolean isUntied) {
+        Memory.set(at, OWNER, (Memory.get(at, OWNER) & ~UNTIED) | (isUntied ? UNTIED : 0));
     }
 
     public static void listLines(long at, CacheLines lines) {

@@ -256,6 +256,7 @@ public final class RestingOrders {
         out.side = Order.side(at);
         out.postOnly = Order.has(at, Order.POST_ONLY);
         out.forTheDay = Order.has(at, Order.FOR_THE_DAY);
+        out.isUntied = Order.has(at, Order.UNTIED);
         out.price = limitOf(ladderOf(at), at);
         out.openQuantity = Order.openQuantity(at);
         out.filledQuantity = Order.filledQuantity(at);
@@ -323,6 +324,15 @@ public final class RestingOrders {
         count(at, price, -1);
         Order.setQuantities(at, open, filled);
         terms.setReserve(at, reserve);
+        count(at, price, 1);
+    }
+
+    /** For a queued order. */
+    public void setUntied(long ladder, int order, long at, boolean isUntied) {
+        views.beforeChange(order);
+        long price = Ladder.price(ladder, levelOf(at));
+        count(at, price, -1);
+        Order.setUntied(at, isUntied);
         count(at, price, 1);
     }
 

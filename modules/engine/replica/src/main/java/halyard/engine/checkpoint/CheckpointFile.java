@@ -5,6 +5,7 @@ import halyard.book.memory.BookMemory;
 import halyard.book.risk.AccountPosition;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.SessionRecords;
+import halyard.engine.matcher.Spared;
 import halyard.engine.matcher.Sweep;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
@@ -55,6 +56,7 @@ public final class CheckpointFile {
     private static final int CLOCK_GAIN = 41;
     private static final int MARKETS = 44;
     private static final int POSITION = 45;
+    private static final int SPARING_SWEEP = 46;
 
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
@@ -117,8 +119,12 @@ public final class CheckpointFile {
             setting.write(out);
         });
         for (Sweep sweep : state.sweeps.all()) {
-            out.writeByte(SWEEP);
+            boolean spares = !sweep.spared().equals(Spared.NONE);
+            out.writeByte(spares ? SPARING_SWEEP : SWEEP);
             sweep.write(out);
+            if (spares) {
+                sweep.spared().write(out);
+            }
         }
     }
 
@@ -222,6 +228,7 @@ public final class CheckpointFile {
                 case POSITION -> load(AccountPosition.read(in));
                 case SETTING -> settings.add(Setting.read(in));
                 case SWEEP -> sweeps.add(Sweep.read(in));
+                case SPARING_SWEEP -> sweeps.add(Sweep.read(in).sparing(Spared.read(in)));
                 case END -> {
                     return finish(in.readWord(Long.BYTES));
                 }

@@ -147,6 +147,9 @@ public final class BatchMatcher {
                 state.sessions.markGuard(group[next].session, timeMicros);
             }
             state.books.apply(group[next], result, writer);
+            if (state.featureLevel() >= FeatureLevel.SEEN_GUARDS && !group[next].ties && group[next].entersAnOrder()) {
+                state.sessions.noteUntiedOrder(group[next], position);
+            }
         }
         state.position += next - first;
         matchedOfGroup = next;

@@ -9,6 +9,7 @@ import halyard.orders.Control;
 import halyard.orders.Delisted;
 import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
+import halyard.orders.GuardDecision;
 import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
@@ -20,12 +21,11 @@ import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.orders.Setting;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Carries out final controls, alike on all three replicas. Each makes one group of events. */
 final class ControlMatcher {
-    private static final ClientId VENUE = ClientId.of("venue");
+    static final ClientId VENUE = ClientId.of("venue");
     private static final int NO_SESSION = 0;
     private static final Result NO_RESULT = new Result();
 
@@ -86,13 +86,7 @@ final class ControlMatcher {
     private static void set(SessionRecord.Stored stored, MatchedState state) {
         SessionValue value = stored.value();
         if (state.sessions.set(stored) && value.slot() == SessionValue.Slot.GENERATION) {
-            noteDisconnect(value.session(), 0, state);
-        }
-    }
-
-    private static void noteDisconnect(int session, long position, MatchedState state) {
-        if (state.featureLevel() >= FeatureLevel.NAMED_DISCONNECTS && SessionKey.number(session) != 0) {
-            state.sessions.markGuard(session, position);
+            GuardMatcher.onSuccession(value.session(), state);
         }
     }
 
@@ -129,7 +123,11 @@ final class ControlMatcher {
                 sweep.cancelled = state.books.cancelQuotes(request.target(), request.instrument(), events);
             }
         } else if (control instanceof Control.Disconnect gone) {
-            disconnect(gone, state);
+            GuardMatcher.disconnect(gone, state);
+        } else if (control instanceof GuardDecision request) {
+            GuardMatcher.decide(request, state);
+        } else if (control instanceof Setting.Guard entry) {
+            rules.apply(rules.guardOf(entry.session()).after(entry));
         } else if (control instanceof Control.RestoreTrail past) {
             state.books.restore(past);
         } else if (control instanceof LevelRaise raise) {
@@ -150,22 +148,6 @@ final class ControlMatcher {
             if (state.books.apply(setting, events) && setting instanceof Setting.Block block && block.blocked()) {
                 sweep(state, CancelCause.BLOCK, SessionKey.of(block.firm(), 0), MassCancel.ofFirm(0, VENUE));
             }
-        }
-    }
-
-    private static void disconnect(Control.Disconnect gone, MatchedState state) {
-        var guarded = new ArrayList<Integer>();
-        for (int session : gone.sessions()) {
-            noteDisconnect(session, state.position, state);
-            if (SessionKey.number(session) != 0 && state.books.rules().apply(new Setting.Guard(session, 0))) {
-                guarded.add(session);
-            }
-        }
-        if (!guarded.isEmpty()) {
-            int first = guarded.remove(0);
-            MassCancel request = MassCancel.ofSession(SessionKey.number(first), 0, VENUE);
-            state.sweeps.add(Sweep.start(state.position, CancelCause.DISCONNECT, first, request, state.books)
-                    .withOtherSessions(guarded));
         }
     }
 

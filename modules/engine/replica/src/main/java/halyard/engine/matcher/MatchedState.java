@@ -51,7 +51,7 @@ public final class MatchedState {
     public MatchedState(Books books, SessionRecords sessions) {
         this.books = books;
         this.sessions = sessions;
-        books.setSweptQuotes(sweeps.quotesUnder(books.rules()));
+        books.setSweptOrders(sweeps.ordersUnder(books.rules()), sweeps.disconnectedUnder(books.rules()));
         books.rules().setFeatureLevel(featureLevel);
     }
 

@@ -96,6 +96,7 @@ public final class MatchingStage implements Duty {
                 state.position,
                 state.journalOffset,
                 state.historyOffset,
+                state.featureLevel(),
                 state.books.rules().guards(),
                 state.books.rules().oldBands());
     }
@@ -193,6 +194,7 @@ public final class MatchingStage implements Duty {
         progress.instrumentLimit = state.books.instrumentLimit();
         progress.missedCloses = state.books.missedCloses();
         progress.trailsWholeFrom = state.trailsWholeFrom;
+        progress.featureLevel = state.featureLevel();
         progress.questionsSeen = lookups.seen();
         progress.questionsEnded = lookups.ended();
         sequencer.report(progress);

@@ -3,8 +3,10 @@ package halyard.engine.matcher;
 import halyard.book.memory.SessionBytes;
 import halyard.book.memory.SessionRows;
 import halyard.book.memory.SessionRows.Column;
+import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.EncodedLists;
+import halyard.orders.GuardMarks;
 import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
@@ -54,7 +56,7 @@ public final class SessionRecords {
                 rows.get(session, Column.REPORT_POSITION),
                 hasNotes,
                 values,
-                rows.get(session, Column.GUARD_MARK),
+                guardMarksOf(session),
                 false);
     }
 
@@ -62,7 +64,22 @@ public final class SessionRecords {
         return rows.get(session, Column.GENERATION);
     }
 
-    /** See {@link SessionRecord#guardMark}. */
+    GuardMarks guardMarksOf(int session) {
+        return new GuardMarks(
+                rows.get(session, Column.GUARD_MARK),
+                rows.get(session, Column.HOLDERS_ORDER),
+                rows.get(session, Column.SHARERS_ORDER));
+    }
+
+    /** Call it once the order has been matched. Its report has then shown the record to every view. */
+    void noteUntiedOrder(Action order, long position) {
+        rows.noteUntiedOrder(order.session, order.isShared, position);
+        if (order.releases) {
+            markGuard(order.session, position);
+        }
+    }
+
+    /** See {@link GuardMarks#decided}. */
     public void markGuard(int session, long mark) {
         beforeChange(session);
         rows.set(session, Column.GUARD_MARK, mark);
@@ -123,7 +140,9 @@ public final class SessionRecords {
         rows.set(session, Column.REPORT_NUMBER, record.reportNumber());
         raiseLastReport(session, record.lastReportPosition());
         raiseLastReport(firmOf(session), record.lastReportPosition());
-        rows.set(session, Column.GUARD_MARK, record.guardMark());
+        rows.set(session, Column.GUARD_MARK, record.guardMarks().decided());
+        rows.set(session, Column.HOLDERS_ORDER, record.guardMarks().holdersOrder());
+        rows.set(session, Column.SHARERS_ORDER, record.guardMarks().sharersOrder());
         record.values().forEach(this::restore);
     }
 

@@ -39,6 +39,8 @@ public final class Sweep {
     /** A disconnect's sessions after the first. */
     private List<Integer> otherSessions = List.of();
 
+    private Spared spared = Spared.NONE;
+
     private Sweep(long id, CancelCause cause, int session, MassCancel request, int[] instruments, long[] sequences) {
         this.id = id;
         this.cause = cause;
@@ -67,6 +69,15 @@ public final class Sweep {
         return this;
     }
 
+    public Sweep sparing(Spared orders) {
+        spared = orders;
+        return this;
+    }
+
+    public Spared spared() {
+        return spared;
+    }
+
     /** One for each owner whose orders it cancels. */
     List<SweepPart> split() {
         var unfinished = new MutableInteger(1 + otherSessions.size());
@@ -89,6 +100,7 @@ public final class Sweep {
     /** Whether one of its owner's orders is on an instrument that it covers, and was there at its start. */
     boolean covers(OpenOrder order, Rules rules) {
         return (order.forTheDay || cause != CancelCause.END_OF_DAY)
+                && !spared.includes(order)
                 && coversDayOrder(order.account, order.instrument, order.orderId, rules);
     }
 
@@ -117,7 +129,7 @@ public final class Sweep {
     }
 
     long hash() {
-        return hash + cancelled + (otherSessions.isEmpty() ? 0 : otherSessions.hashCode());
+        return hash + cancelled + spared.hash() + (otherSessions.isEmpty() ? 0 : otherSessions.hashCode());
     }
 
     /** The event of its end, were that now. */

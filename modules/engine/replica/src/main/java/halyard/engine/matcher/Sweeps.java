@@ -1,6 +1,6 @@
 package halyard.engine.matcher;
 
-import halyard.book.SweptQuotes;
+import halyard.book.SweptOrders;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
@@ -65,12 +65,19 @@ public final class Sweeps {
         return changes;
     }
 
-    SweptQuotes quotesUnder(Rules rules) {
+    SweptOrders ordersUnder(Rules rules) {
         return (session, account, instrument, orderId) -> !byId.isEmpty()
                 && (covers(key(Scope.ACCOUNT, account), account, instrument, orderId, rules)
                         || covers(key(Scope.SESSION, session), account, instrument, orderId, rules)
                         || covers(key(Scope.FIRM, SessionKey.firm(session)), account, instrument, orderId, rules)
                         || covers(EVERY_FIRM, account, instrument, orderId, rules));
+    }
+
+    SweptOrders disconnectedUnder(Rules rules) {
+        return (session, account, instrument, orderId) -> !byId.isEmpty()
+                && byOwner.getOrDefault(key(Scope.SESSION, session), List.of()).stream()
+                        .anyMatch(sweep -> sweep.cause == CancelCause.DISCONNECT
+                                && sweep.coversDayOrder(account, instrument, orderId, rules));
     }
 
     private boolean covers(long owner, int account, int instrument, long orderId, Rules rules) {

@@ -84,6 +84,7 @@ public final class Arrivals {
 
             attempt.generation = generationOf(action, entry.generation);
             attempt.keepsGuard = entry.keepsGuard;
+            attempt.firstOrderSeen = entry.firstOrderSeen;
             attempt.mayBeRoot = entry.mayBeRoot && !action.hasRef();
             attempt.setNaming(action.hasRef() ? entry.naming : null);
             attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;

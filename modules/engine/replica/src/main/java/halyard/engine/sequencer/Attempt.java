@@ -31,6 +31,8 @@ public final class Attempt {
 
     /** It says nothing of cancel-on-disconnect. */
     boolean keepsGuard;
+    /** See {@link halyard.shardprotocol.SubmitEntry#firstOrderSeen}. */
+    long firstOrderSeen;
     /** The mass cancel that it is or follows, if any. */
     @Nullable
     Convoy convoy;
@@ -81,6 +83,7 @@ public final class Attempt {
 
         expiresNs = other.expiresNs;
         keepsGuard = other.keepsGuard;
+        firstOrderSeen = other.firstOrderSeen;
         convoy = other.convoy;
         mayBeRoot = other.mayBeRoot;
         setNaming(other.search == null ? null : other.search.naming);

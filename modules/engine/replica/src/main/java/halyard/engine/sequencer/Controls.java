@@ -71,6 +71,7 @@ public final class Controls {
     private final Guards guards;
     private final FinalAnswers answers;
     private final Leases leases;
+    private final GuardRequests guardRequests;
     private final Ranker ranker;
     private final FirmRequests firmRequests;
     private final CarriedTrips trips;
@@ -97,6 +98,7 @@ public final class Controls {
         trips = new CarriedTrips(sequencer, shardCount);
         answers = new FinalAnswers(sequencer, matcher);
         leases = new Leases(sequencer, answers, this::isOpen);
+        guardRequests = new GuardRequests(sequencer, answers, this::isOpen);
         ranker = new Ranker(sequencer, answers);
     }
 
@@ -185,6 +187,10 @@ public final class Controls {
 
     Leases leases() {
         return leases;
+    }
+
+    GuardRequests guardRequests() {
+        return guardRequests;
     }
 
     /** Whether {@link #work} has only its deadline to wait for. */

@@ -1,6 +1,7 @@
 package halyard.engine.sequencer;
 
 import halyard.orders.Control;
+import halyard.orders.GuardDecision;
 import halyard.orders.Setting;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,12 +27,15 @@ final class Guards {
 
     private static final class Watch {
         final int session;
-        int graceMs;
+        /** Only the matcher knows which untied orders it covers. */
+        Setting.Guard guard;
+
         long leftNs;
         long dueNs;
 
         Watch(int session) {
             this.session = session;
+            guard = new Setting.Guard(session, 0);
         }
     }
 
@@ -57,24 +61,47 @@ final class Guards {
         this.members = members;
     }
 
-    /** 0 if the session has no guard. */
-    int graceOf(int session) {
-        Watch watch = watches.isEmpty() ? null : watches.get(session);
-        return watch == null ? 0 : watch.graceMs;
+    /** One with no period if the session has none. */
+    Setting.Guard of(int session) {
+        Watch watch = watches.get(session);
+        return watch == null ? new Setting.Guard(session, 0) : watch.guard;
+    }
+
+    boolean has(int session) {
+        return !watches.isEmpty() && watches.containsKey(session);
+    }
+
+    /** See {@link Setting.Guard#tiedGraceMs}. */
+    int tiedGraceOf(int session) {
+        Watch watch = watches.get(session);
+        return watch == null ? 0 : watch.guard.tiedGraceMs();
+    }
+
+    /** A sharer gives way to the period of another who is present, or the two would replace each other's for ever. */
+    boolean isOtherPeriodInUse(int session, int graceMs) {
+        int inForce = tiedGraceOf(session);
+        for (Lease.Member other = members.firstOf(session); other != null; other = other.next) {
+            if (other.isPresent() && other.graceMs == inForce) {
+                return inForce != graceMs;
+            }
+        }
+        return false;
     }
 
     void reset(List<Setting.Guard> matched) {
         watches.clear();
         onClosed();
-        matched.forEach(this::note);
+        matched.forEach(this::set);
     }
 
     /** Hears each control that follows the matched ones. */
     void note(Control control) {
         if (control instanceof Control.Disconnect gone) {
-            gone.sessions().forEach(session -> note(session, 0));
-        } else if (control instanceof Setting.Guard guard) {
-            note(guard.session(), guard.graceMs());
+            gone.sessions().stream().filter(this::has).forEach(session -> set(new Setting.Guard(session, 0)));
+        } else if (control instanceof Setting.Guard entry) {
+            set(of(entry.session()).after(entry));
+        } else if (control instanceof GuardDecision request) {
+            set(of(request.session()).after(request));
         }
     }
 
@@ -165,15 +192,23 @@ final class Guards {
         return awakeNs + 2 * LOOK_NS;
     }
 
-    private void note(int session, int graceMs) {
+    private void set(Setting.Guard guard) {
+        int session = guard.session();
         Watch watch = watches.computeIfAbsent(session, (int absent) -> new Watch(absent));
-        watch.graceMs = graceMs;
-        if (graceMs == 0) {
+        Setting.Guard before = watch.guard;
+        watch.guard = guard;
+        if (guard.isDefault()) {
             watches.remove(session);
             timed.remove(watch);
-        } else {
+        } else if (guard.graceMs() != before.graceMs() || guard.tiedGraceMs() != before.tiedGraceMs()) {
             onLeft(session, nextLook());
         }
+        if (guard.tiedGraceMs() != before.tiedGraceMs()) {
+            tellUnguarded(session, guard.tiedGraceMs());
+        }
+    }
+
+    private void tellUnguarded(int session, int graceMs) {
         for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
             if (member.graceMs != 0 && member.graceMs != graceMs) {
                 member.lease.replies.unguarded(member.connection, 0);
@@ -192,7 +227,7 @@ final class Guards {
     private void time(Watch watch) {
         timed.remove(watch);
         if (!awaitsGateways && !isPresent(watch.session)) {
-            watch.dueNs = Math.max(watch.leftNs, openedNs) + watch.graceMs * 1_000_000L + ALLOWANCE_NS;
+            watch.dueNs = Math.max(watch.leftNs, openedNs) + watch.guard.graceMs() * 1_000_000L + ALLOWANCE_NS;
             timed.add(watch);
         }
     }

@@ -31,11 +31,14 @@ final class Holders {
         SUCCESSOR
     }
 
-    /** A session as the entry at {@code position} left it. {@code since} and {@code disconnect} are positions too. */
-    private record Holding(int session, long position, long generation, long since, long disconnect, long rank) {}
+    /** A session as the entry at {@code position} left it. {@code since} and {@code guardMark} are positions too. */
+    private record Holding(int session, long position, long generation, long since, long guardMark, long rank) {}
 
     /** A resume may have lost this many of a session's logons, and its next program still outranks them. */
     private static final long RANKS_PER_ERA = 1 << 18;
+
+    /** Feature level 7 kept a time of day in place of a guard's mark. */
+    private static final long LEAST_DATE = 1_000_000_000_000_000L;
 
     private static final int CACHED_SESSIONS = 1 << 12;
     /** Spreads the firms, and keeps each one's sessions together. */
@@ -100,11 +103,15 @@ final class Holders {
         return holdingOf(session).since;
     }
 
-    /** The position of the last disconnect since that generation became the holder, or 0. Its guard requests must name it. */
-    long disconnectOf(int session, long generation) {
+    /** See {@link halyard.orders.GuardMarks#decided}. */
+    long guardMarkOf(int session) {
         Holding holding = holdingOf(session);
-        boolean isSince = generation == holding.generation && holding.disconnect > holding.since;
-        return isSince ? holding.disconnect : 0;
+        return holding.guardMark > holding.since && holding.guardMark < LEAST_DATE ? holding.guardMark : 0;
+    }
+
+    void markGuard(int session, long position) {
+        Holding last = holdingOf(session);
+        keep(new Holding(session, position, last.generation, last.since, position, last.rank));
     }
 
     /** Whether an action is not the holding program's, once it has been sequenced. */
@@ -142,11 +149,6 @@ final class Holders {
     void note(Control control, long position) {
         if (control instanceof Control.SetSessionValues set) {
             set.values().forEach(value -> note(value, position));
-        } else if (control instanceof Control.Disconnect gone) {
-            for (int session : gone.sessions()) {
-                Holding last = holdingOf(session);
-                keep(new Holding(session, position, last.generation, last.since, position, last.rank));
-            }
         }
     }
 
@@ -165,7 +167,7 @@ final class Holders {
         if (value.slot() == SessionValue.Slot.RANK) {
             Holding last = holdingOf(session);
             long rank = Math.max(last.rank, value.version());
-            keep(new Holding(session, position, last.generation, last.since, last.disconnect, rank));
+            keep(new Holding(session, position, last.generation, last.since, last.guardMark, rank));
         } else if (value.slot() == SessionValue.Slot.GENERATION && value.version() > generationOf(session)) {
             keep(new Holding(session, position, value.version(), position, 0, holdingOf(session).rank));
             dismissBelow(session, value.version());

@@ -16,9 +16,11 @@ import halyard.orders.TripLog;
 import halyard.runtime.AckStage;
 import halyard.runtime.Link;
 import halyard.runtime.Role;
+import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.SessionWrite;
+import halyard.shardprotocol.sbe.AskGuardsDecoder;
 import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CarryTripsDecoder;
@@ -161,6 +163,8 @@ final class InboundRequests {
                 desk.controls().forecast(query.request(), query.epoch(), asked, replies);
             }
             case PresenceDecoder.TEMPLATE_ID -> onPresence(request.as(new PresenceDecoder()), request, nowNs);
+            case AskGuardsDecoder.TEMPLATE_ID ->
+                onGuardsAsked(request.as(new AskGuardsDecoder()).core(), request.rest());
             case CarryTripsDecoder.TEMPLATE_ID ->
                 onTrips(request.as(new CarryTripsDecoder()).epoch(), request.rest());
             case HeedsDecoder.TEMPLATE_ID -> {
@@ -190,6 +194,13 @@ final class InboundRequests {
             desk.replication().errands().send(Ranking.encode(wanted), given -> answer.accept(Ranking.decode(given)));
         } else {
             replies.queryFailed(number);
+        }
+    }
+
+    private void onGuardsAsked(long core, ByteReader encoded) {
+        for (GuardRequest asked : EncodedLists.readAll(encoded, GuardRequest.MAX_IN_A_MESSAGE, GuardRequest::read)) {
+            boolean hasAccess = knowsAccessOf.test(SessionKey.firm(asked.session()));
+            desk.controls().guardRequests().decide(asked, core, hasAccess, replies);
         }
     }
 

@@ -1,13 +1,15 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
 import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
-/** Takes the gateways' word on which connections have come and gone, and decides their requests for cancel-on-disconnect. */
+/** Takes the gateways' word on which connections have come and gone, and tells each whether it is guarded. */
 final class Leases {
     /** Longer than any grace period. */
     private static final long OLDEST_NEWS_NS = 4_000_000_000_000L;
@@ -69,8 +71,14 @@ final class Leases {
             refuse(member, 0); // It can't tell who holds the session, so the connection must be named again.
         } else if (holders.standingOf(member.session, member.generation) == Holders.Standing.PASSED) {
             lease.replies.laterGeneration(member.session, holders.generationOf(member.session));
+        } else if (sequencer.featureLevel() < FeatureLevel.SEEN_GUARDS) {
+            if (request != null) {
+                decideAtLevel8(member, request, hasAccess);
+            }
         } else if (request != null) {
-            decide(member, request, hasAccess);
+            refuse(member, 0); // Its gateway is about to hear of the level.
+        } else if (member.graceMs != 0 && change.kind() != PresenceEntry.Kind.CLOSED) {
+            confirm(member, PresenceEntry.FOR_GOOD);
         }
         if (change.kind() == PresenceEntry.Kind.CLOSED) {
             members.remove(member);
@@ -78,44 +86,39 @@ final class Leases {
     }
 
     /** A late copy of a request must not bring back a guard that has run out, so it has to name that disconnect. */
-    private void decide(Lease.Member member, PresenceEntry.Request request, boolean hasAccess) {
+    private void decideAtLevel8(Lease.Member member, PresenceEntry.Request request, boolean hasAccess) {
         int session = member.session;
         int graceMs = member.graceMs;
         boolean isSharer = member.generation == Generation.NONE;
         if (isSharer && !member.isResponsive && request.holder() != holders.generationOf(session)) {
-            refuse(member, Long.MAX_VALUE); // It has left, and nothing shows that it asked after this holder.
+            refuse(member, PresenceEntry.FOR_GOOD); // It has left, and nothing shows that it asked after this holder.
             return;
         }
-        long disconnect = isSharer && member.isResponsive ? 0 : holders.disconnectOf(session, request.holder());
-        if (request.disconnect() < disconnect || !hasAccess || yields(member) || !sequencer.hasRoomForGuard()) {
+        boolean isOfHolder = request.holder() == holders.generationOf(session);
+        long disconnect = (isSharer && member.isResponsive) || !isOfHolder ? 0 : holders.guardMarkOf(session);
+        boolean yields = isSharer && guards.isOtherPeriodInUse(session, graceMs);
+        if (request.disconnect() < disconnect || !hasAccess || yields || !sequencer.hasRoomForGuard()) {
             refuse(member, disconnect);
             return;
         }
-        sequencer.appendGuard(session, member.generation, graceMs);
+        sequencer.appendSuccession(session, member.generation);
+        if (guards.tiedGraceOf(session) != graceMs) {
+            sequencer.append(new Setting.Guard(session, graceMs));
+        }
+        confirm(member, 0);
+    }
+
+    private void confirm(Lease.Member member, long ifUnguarded) {
+        int graceMs = member.graceMs;
         answers.add(
                 () -> {
-                    if (guards.graceOf(session) == graceMs) {
+                    if (guards.tiedGraceOf(member.session) == graceMs) {
                         member.lease.replies.guarded(member.connection, graceMs);
                     } else {
-                        refuse(member, 0);
+                        refuse(member, ifUnguarded);
                     }
                 },
                 () -> refuse(member, 0));
-    }
-
-    /** A sharer gives way to the period of another who is present, or the two would replace each other's for ever. */
-    private boolean yields(Lease.Member member) {
-        int inForce = guards.graceOf(member.session);
-        if (inForce == member.graceMs
-                || holders.standingOf(member.session, member.generation) != Holders.Standing.SHARER) {
-            return false;
-        }
-        for (Lease.Member other = members.firstOf(member.session); other != null; other = other.next) {
-            if (other.isPresent() && other.graceMs == inForce) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private static void refuse(Lease.Member member, long disconnect) {

@@ -51,6 +51,7 @@ public final class MatcherView {
             long position,
             long journalOffset,
             long historyOffset,
+            int featureLevel,
             List<Setting.Guard> guards,
             List<Setting.Limits> oldBands) {}
 

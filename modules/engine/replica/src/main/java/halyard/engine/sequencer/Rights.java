@@ -2,6 +2,7 @@ package halyard.engine.sequencer;
 
 import halyard.orders.MalformedDataException;
 import halyard.runtime.Role;
+import halyard.shardprotocol.sbe.AskGuardsDecoder;
 import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.CarryTripsDecoder;
 import halyard.shardprotocol.sbe.ChangeRiskDecoder;
@@ -63,6 +64,7 @@ final class Rights {
                     QueryVerdictDecoder.TEMPLATE_ID,
                     CarryTripsDecoder.TEMPLATE_ID,
                     PresenceDecoder.TEMPLATE_ID,
+                    AskGuardsDecoder.TEMPLATE_ID,
                     DefineDecoder.TEMPLATE_ID -> WRITERS;
             case GatewayLinkDecoder.TEMPLATE_ID, FilterDecoder.TEMPLATE_ID, HeedsDecoder.TEMPLATE_ID -> CLIENT_NODES;
             case ChangeRulesDecoder.TEMPLATE_ID,

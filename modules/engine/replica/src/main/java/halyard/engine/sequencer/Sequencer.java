@@ -1,5 +1,6 @@
 package halyard.engine.sequencer;
 
+import halyard.engine.Census;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
@@ -9,6 +10,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
 import halyard.orders.Era;
+import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
 import halyard.orders.Setting;
@@ -36,6 +38,7 @@ public final class Sequencer {
     private final Members members = new Members();
     private final Guards guards = new Guards(members);
     private final Holders holders = new Holders(members);
+    private final GuardEffects guardEffects = new GuardEffects(guards, holders);
     private final OldBands oldBands = new OldBands();
     private final SweepRoom sweepRoom;
     private final int maxInFlightBytes;
@@ -46,6 +49,7 @@ public final class Sequencer {
 
     private long position;
     private int epoch;
+    private int featureLevel;
     private State state = State.NOT_LEADING;
     private long idsKnownUpTo;
     private int attemptsInBatch;
@@ -103,6 +107,19 @@ public final class Sequencer {
         return guards;
     }
 
+    Census census() {
+        return room.census();
+    }
+
+    /** As of the journal's end. */
+    int featureLevel() {
+        return featureLevel;
+    }
+
+    int era() {
+        return Era.of(epoch);
+    }
+
     SweepRoom sweepRoom() {
         return sweepRoom;
     }
@@ -155,6 +172,7 @@ public final class Sequencer {
             state = State.INHERITING;
             idsKnownUpTo = start.journalOffset();
             position = start.position();
+            featureLevel = start.featureLevel();
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
@@ -207,8 +225,9 @@ public final class Sequencer {
             return;
         }
         // The guard goes first, so that no order is ever final without it.
-        if (decidesGuard(attempt)) {
-            decideGuard(action.session, attempt.graceMs);
+        Setting.Guard guard = guardEffects.decide(attempt, featureLevel);
+        if (guard != null) {
+            write(guard, Action.MAX_ENCODED_LENGTH);
         }
         makeRoomInBatch(Action.MAX_ENCODED_LENGTH);
         action.tellsOwner = action.kind == ActionKind.REPLACE;
@@ -217,7 +236,7 @@ public final class Sequencer {
         ids.add(attempt, position + 1);
         room.work().count(action);
         attemptsInBatch++;
-        position++;
+        guardEffects.note(action, ++position);
     }
 
     boolean hasRoomForGuard() {
@@ -225,13 +244,10 @@ public final class Sequencer {
     }
 
     /** For a connection that has not been passed. Needs {@link #hasRoomForGuard}. */
-    void appendGuard(int session, long generation, int graceMs) {
-        writesBegun++;
-        readClock();
+    void appendSuccession(int session, long generation) {
         if (holders.standingOf(session, generation) == Holders.Standing.SUCCESSOR) {
-            write(holders.succession(session, generation), Action.MAX_ENCODED_LENGTH);
+            append(holders.succession(session, generation));
         }
-        decideGuard(session, graceMs);
     }
 
     /** Needs {@link #hasRoom}. Returns the offset of the control's batch. */
@@ -288,19 +304,6 @@ public final class Sequencer {
         startBatch();
     }
 
-    /** Only a new order switches it off. A cancel may be from a connection that has been passed. */
-    private boolean decidesGuard(Attempt attempt) {
-        ActionKind kind = attempt.action.kind;
-        return !attempt.keepsGuard
-                && (attempt.graceMs != 0 ? kind != ActionKind.CANCEL : attempt.action.entersAnOrder());
-    }
-
-    private void decideGuard(int session, int graceMs) {
-        if (guards.graceOf(session) != graceMs) {
-            write(new Setting.Guard(session, graceMs), Action.MAX_ENCODED_LENGTH);
-        }
-    }
-
     private void startBatch() {
         out.wrap(batch, Batch.HEADER_LENGTH);
         attemptsInBatch = 0;
@@ -315,11 +318,14 @@ public final class Sequencer {
     private void note(Control control, long batchOffset) {
         position++;
         holders.note(control, position);
+        guardEffects.note(control, position);
         guards.note(control);
         oldBands.note(control);
         sweepRoom.note(control, batchOffset);
         room.work().count(control);
-        if (control instanceof Control.StartMassCancel start) {
+        if (control instanceof LevelRaise raise) {
+            featureLevel = Math.max(featureLevel, raise.level());
+        } else if (control instanceof Control.StartMassCancel start) {
             var standIn = new Action();
             start.request().toStandIn(start.session(), standIn);
             ids.add(standIn);
@@ -356,7 +362,10 @@ public final class Sequencer {
             if (at < 0 || !ids.hasRoomFor(length / SHORTEST_ENTRY)) {
                 return;
             }
-            position += Batch.isStartRecord(tail.buffer(), at) ? 1 : 0;
+            if (Batch.isStartRecord(tail.buffer(), at)) {
+                position++;
+                featureLevel = Math.max(featureLevel, Batch.featureLevel(tail.buffer(), at));
+            }
             int start = Batch.entriesStart(tail.buffer(), at);
             inherited.wrap(tail.buffer(), at + start, length - start);
             while (inherited.hasMore()) {
@@ -376,8 +385,7 @@ public final class Sequencer {
         inheritedAction.read(inherited);
         ids.add(inheritedAction);
         room.inherit(inheritedAction);
-
-        position++;
+        guardEffects.note(inheritedAction, ++position);
     }
 
     private void renewBands() {

@@ -19,6 +19,7 @@ final class Admission {
     private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
 
     private final Context context;
+    private final int shard;
     private final ShardRules rules;
     private final Router router;
     private final Attempts attempts;
@@ -38,6 +39,7 @@ final class Admission {
         this.context = context;
         this.rules = rules;
         this.router = router;
+        shard = dispatch.shard;
         attempts = dispatch.attempts;
         backlog = dispatch.backlog;
         sessionOrderQueue = dispatch.sessionOrderQueue;
@@ -137,6 +139,7 @@ final class Admission {
         attempt.graceMs = sender.graceMs;
         attempt.generation = sender.generation;
         attempt.keepsGuard = !sender.isConnection;
+        sender.describeGuard(attempt, shard, rules.replicas.known);
         attempt.arrivedNs = context.clock().busyNs();
         attempt.answerByNs = context.answerByNs(deadline);
         attempt.receivedNs = context.loop().recentNanoTime();

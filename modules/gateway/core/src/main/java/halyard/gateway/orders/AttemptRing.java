@@ -4,6 +4,7 @@ import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.shardprotocol.Naming;
+import halyard.shardprotocol.SubmitEntry;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -35,6 +36,7 @@ final class AttemptRing {
     private static final int IDS_LENGTH_SHIFT = 8;
     private static final int KEEPS_GUARD = 1 << 16;
     private static final int HAS_NAMING = 1 << 17;
+    private static final int IS_FIRST_ORDER = 1 << 18;
     private static final int START_SHIFT = 32;
 
     /** The most for a record's encoded action and, if they fit, its IDs' texts. The records' bytes lie end to end. */
@@ -55,6 +57,7 @@ final class AttemptRing {
 
     private int[] sessions = {};
     private int[] gracesMs = {};
+    private long[] firstOrdersSeen = {};
     private @Nullable Naming[] namings = {};
 
     private long first = FIRST_NUMBER;
@@ -117,6 +120,7 @@ final class AttemptRing {
         fields[at + SHAPE] = actionLength
                 | idsLength << IDS_LENGTH_SHIFT
                 | (attempt.keepsGuard ? KEEPS_GUARD : 0)
+                | (attempt.firstOrderSeen != SubmitEntry.NOT_FIRST ? IS_FIRST_ORDER : 0)
                 | (attempt.naming != null ? HAS_NAMING : 0)
                 | (long) start << START_SHIFT;
         fields[at + TURN] = attempt.turn;
@@ -127,6 +131,9 @@ final class AttemptRing {
         senders[place] = sender;
         sessions[place] = sender.key;
         gracesMs[place] = attempt.graceMs;
+        if (attempt.firstOrderSeen != SubmitEntry.NOT_FIRST) {
+            firstOrdersSeen[place] = attempt.firstOrderSeen;
+        }
         if (attempt.naming != null) {
             namings[place] = attempt.naming;
         }
@@ -144,6 +151,7 @@ final class AttemptRing {
         attempt.receivedNs = receivedNs(number);
         attempt.keepsGuard = (shape & KEEPS_GUARD) != 0;
         attempt.graceMs = gracesMs[place];
+        attempt.firstOrderSeen = (shape & IS_FIRST_ORDER) != 0 ? firstOrdersSeen[place] : SubmitEntry.NOT_FIRST;
         attempt.turn = turn(number);
         attempt.arrivedNs = field(number, ARRIVED_NS);
         attempt.answerByNs = answerByNs(number);
@@ -242,6 +250,7 @@ final class AttemptRing {
         var moreSenders = new Sender[capacity];
         var moreSessions = new int[capacity];
         var moreGraces = new int[capacity];
+        var moreSeen = new long[capacity];
         var moreNamings = new Naming[capacity];
         nextStart = 0;
         for (long number = first; number < end; number++) {
@@ -255,6 +264,7 @@ final class AttemptRing {
             moreSenders[to] = senders[from];
             moreSessions[to] = sessions[from];
             moreGraces[to] = gracesMs[from];
+            moreSeen[to] = firstOrdersSeen[from];
             moreNamings[to] = namings[from];
         }
         mask = capacity - 1;
@@ -263,6 +273,7 @@ final class AttemptRing {
         senders = moreSenders;
         sessions = moreSessions;
         gracesMs = moreGraces;
+        firstOrdersSeen = moreSeen;
         namings = moreNamings;
     }
 }

@@ -5,12 +5,16 @@ import halyard.gateway.base.Context;
 import halyard.gateway.base.Meters;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.reports.SessionReports;
+import halyard.gateway.uplink.KnownHistory;
+import halyard.gateway.uplink.Submission;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.AttemptTags;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
 import halyard.orders.Origin;
 import halyard.orders.RejectCause;
+import halyard.shardprotocol.SubmitEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,9 @@ public abstract class Sender extends Caller {
         long passingTurn;
         /** See {@link Pacing}. */
         long pacedUntilNs;
+
+        /** The stream has shown an order of this connection that {@linkplain Action#releases released}. */
+        boolean hasReleased;
 
         @Nullable
         Lines lines;
@@ -49,6 +56,9 @@ public abstract class Sender extends Caller {
 
     /** A bit for each of the first shards whose stream has shown an action of this very connection as the holder's. */
     private long seenToHold;
+
+    /** Likewise a copy of {@link OnShard#hasReleased}, which a plain order must not reach for. */
+    private long seenToRelease;
 
     protected Sender(Context context, int key, Meters meters, OrderListener listener) {
         super(context, key, meters, listener);
@@ -101,6 +111,25 @@ public abstract class Sender extends Caller {
     void onOwnAction(int shard, Action sequenced) {
         if (sequenced.sender != Action.UNNAMED && !sequenced.isShared && generation != Generation.NONE) {
             seenToHold |= bitOf(shard);
+        }
+        if (sequenced.releases) {
+            seenToRelease |= bitOf(shard);
+            on(shard).hasReleased = true;
+        }
+    }
+
+    /** Says what an action does to cancel-on-disconnect. The primary decides its bits, but an ack is quickest if they stay. */
+    void describeGuard(Submission attempt, int shard, KnownHistory known) {
+        Action action = attempt.action;
+        boolean ties = action.wouldTie(isConnection, graceMs != 0);
+        boolean isFirst = (seenToRelease & bitOf(shard)) == 0 && !ties && action.entersAnOrder();
+        action.ties = false;
+        action.releases = false;
+        attempt.firstOrderSeen = isFirst ? 0 : SubmitEntry.NOT_FIRST; // The raise may be ahead of this gateway.
+        if ((ties || isFirst) && known.featureLevel() >= FeatureLevel.SEEN_GUARDS) {
+            action.ties = ties;
+            action.releases = isFirst && !on(shard).hasReleased;
+            attempt.firstOrderSeen = action.releases ? known.positionAt(inputSinceNs) : SubmitEntry.NOT_FIRST;
         }
     }
 

@@ -353,7 +353,7 @@ public final class GatewayCore implements Duty {
         }
     }
 
-    /** Trusts nothing that the failure may have left half changed. So the leases stay, unless it came of one and might recur for ever. */
+    /** Trusts nothing that the failure may have left half changed. So if it came of a lease, only what that owes is kept. */
     private void restart(RuntimeException failure) {
         context.loop().survive("ends its sessions and starts anew", failure);
         List<Session> ended = sessions.forsakeAll();
@@ -363,7 +363,7 @@ public final class GatewayCore implements Duty {
         context.limits().giveAllBack();
         boolean isOfALease = CoreFailures.passedThrough(failure, ShardLease.class);
         for (Shard shard : shards) {
-            replace(shard, isOfALease ? new ShardLease(context) : shard.lease);
+            replace(shard, isOfALease ? shard.lease.salvage() : shard.lease);
         }
         sessions.tellForsaken(ended);
     }

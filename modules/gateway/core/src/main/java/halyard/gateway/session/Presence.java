@@ -5,9 +5,12 @@ import halyard.gateway.base.Caller;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.SessionAccess;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.EraPosition;
 import halyard.shardprotocol.PresenceEntry.Kind;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,7 @@ public final class Presence {
 
     private final Queue<Dismissal> dismissals = new ArrayDeque<>();
     private long lastConnection;
+    private long lastLeftOrder;
 
     Presence(Loop loop, AwakeClock clock, Shard[] shards) {
         this.loop = loop;
@@ -57,6 +61,8 @@ public final class Presence {
         private final Client client;
         private final SessionAccess access;
         private @Nullable Attendance entry;
+        /** Of a request that has yet to reach the entry. */
+        private @Nullable List<EraPosition> asked;
 
         Connection(Caller caller, Client client, SessionAccess access) {
             this.caller = caller;
@@ -64,9 +70,22 @@ public final class Presence {
             this.access = access;
         }
 
-        void update(long generation, int graceMs, boolean asksForGuard) {
+        /** Call it as the client's request for cancel-on-disconnect is read, and then {@link #update}. */
+        void onRequest() {
+            long sinceNs = Math.min(caller.inputSinceNs, clock.unreadSinceNs(loop.nanoTime()));
+            asked = Arrays.stream(shards)
+                    .map(shard -> shard.replicas.known.at(sinceNs))
+                    .toList();
+        }
+
+        void update(long generation, int graceMs, boolean asksForGuard, boolean hasPlace) {
             if (entry == null) {
-                entry = new Attendance(++lastConnection, caller.key, access);
+                entry = new Attendance(++lastConnection, caller, access);
+            }
+            if (asked != null) {
+                entry.asked = asked;
+                entry.requests++;
+                asked = null;
             }
             if (entry.graceMs == 0 && graceMs != 0) {
                 entry.kind = Kind.PRESENT;
@@ -75,6 +94,7 @@ public final class Presence {
             entry.generation = generation;
             entry.graceMs = graceMs;
             entry.asksForGuard = asksForGuard;
+            entry.hasPlace = hasPlace;
             announce(entry);
         }
 
@@ -89,6 +109,9 @@ public final class Presence {
         }
 
         void close() {
+            if (entry != null) {
+                entry.forgetCaller();
+            }
             become(Kind.CLOSED);
         }
 
@@ -107,6 +130,7 @@ public final class Presence {
                     depart(entry.graceMs);
                 }
                 entry.kind = kind;
+                entry.leftOrder = kind == Kind.PRESENT ? Long.MAX_VALUE : Math.min(entry.leftOrder, ++lastLeftOrder);
                 announce(entry);
             }
         }
@@ -124,7 +148,7 @@ public final class Presence {
 
         private void announce(Attendance changed) {
             for (Shard shard : shards) {
-                shard.lease.put(changed, shard.records);
+                shard.lease.put(changed, shard);
             }
         }
     }

@@ -168,7 +168,7 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
         long waitNs = Math.min(backlogNs, reports.work());
         records.work();
         waitNs = Math.min(waitNs, ranks.work());
-        lease.work(replicas.primary(), era);
+        lease.work(this);
         return Math.min(waitNs, queries.waitNs());
     }
 
@@ -180,6 +180,8 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
         }
         if (replica.isServing() && Era.of(replica.epoch) == era) {
             trailsWholeFrom = Math.min(trailsWholeFrom, replica.trailsWholeFrom);
+            replicas.known.hear(era, replica.position);
+            replicas.known.hearLevel(replica.featureLevel);
         }
         if (replica.hasHandedOver) {
             orders.onHandover(replica.epoch);
@@ -218,6 +220,7 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
                 orders.onEpochStart(epoch);
             }
             streams.onLiveBlock(buffer, block);
+            replicas.known.hear(era, streams.position());
             if (block + EventBlock.length(buffer, block) == end) {
                 long ageMicros = context.loop().wallMicros() - EventBlock.timeMicros(buffer, block);
                 context.loop()
@@ -251,6 +254,11 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
     @Override
     public void onUnguarded(long connection, long disconnect) {
         lease.onUnguarded(connection, disconnect);
+    }
+
+    @Override
+    public void onGuardAnswer(int session, long request, int graceMs) {
+        lease.onGuardAnswer(session, request, graceMs);
     }
 
     @Override

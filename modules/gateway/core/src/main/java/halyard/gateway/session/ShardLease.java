@@ -1,109 +1,110 @@
 package halyard.gateway.session;
 
 import halyard.gateway.base.Context;
-import halyard.gateway.queries.SessionRecords;
+import halyard.gateway.session.GuardDebts.Debt;
 import halyard.gateway.uplink.ReplicaLink;
-import halyard.orders.Generation;
-import halyard.orders.SessionRecord;
-import halyard.orders.SessionValue;
+import halyard.orders.FeatureLevel;
+import halyard.orders.MalformedDataException;
+import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.PresenceEntry.Kind;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one shard's primary told of this core's {@link Presence}: all of it on a new link or in a new epoch, and then the
- * changes. To the primary, a lease that is not renewed is the disconnect of all its sessions.
- *
- * <p>A request for cancel-on-disconnect is <em>owed</em> until the shard has journaled it, or has said that it is too late. So it
- * outlives its connection. One without a generation has no place in the order, so it then counts only under the holder that this gateway knew of.
- * The core keeps this object when it begins the shard anew.
+ * changes. To the primary, a lease that is not renewed is the disconnect of all its sessions. Behind those go the
+ * {@link GuardDebts}. The core keeps this object when it begins the shard anew.
  */
 final class ShardLease {
     /** A sleeping loop may be late, and the primary expects to hear every 60 ms. */
     private static final long RENEWAL_NS = 40_000_000;
 
+    /** Each failure ends all the core's sessions, so a debt that causes one is tried ever more seldom. */
+    private static final long FIRST_PAUSE_NS = 1_000_000_000;
+
+    private static final int MAX_DOUBLINGS = 12;
+
     /** One connection, as this shard knows it. */
     private static final class Member {
         final Attendance entry;
 
-        /** The period that it has asked for, or 0. */
-        int askedMs;
+        // Of the last request that it was seen to make.
+        int requests;
+        long generation;
 
-        /** Its own generation, or else the holder that the shard had when it asked. */
-        long holder;
-
-        boolean isOwed;
         boolean isGuarded;
-        /** The position of the last disconnect that it heard of while it was present. */
-        long disconnect;
+        /** When it was found to lack its guard. Only a later message from its client asks again. */
+        long lacksSinceNs;
 
         boolean isUntold;
-
-        /** Orders this core's connections by when they were last present. */
-        long leftOrder = Long.MAX_VALUE;
-
-        private long inheritedGeneration = Generation.NONE;
 
         Member(Attendance entry) {
             this.entry = entry;
         }
-
-        long generation() {
-            return entry.generation == Generation.NONE ? inheritedGeneration : entry.generation;
-        }
-
-        /** Its request takes the other's place in the order, which the shard may or may not have heard of. */
-        void succeed(Member earlier) {
-            inheritedGeneration = earlier.generation();
-            holder = earlier.holder;
-            disconnect = Math.max(disconnect, earlier.disconnect);
-        }
     }
 
-    final Departures departures = new Departures();
+    final Departures departures;
 
     private final Context context;
     private final Long2ObjectHashMap<Member> byConnection = new Long2ObjectHashMap<>();
-    /** By session, the latest closed connection whose request is owed. */
-    private final Int2ObjectHashMap<Member> closed = new Int2ObjectHashMap<>();
+    private final GuardDebts debts = new GuardDebts();
+    /** Empty once the shard has been raised. Until then it has the same requests as the debts. */
+    private final Level8Requests level8 = new Level8Requests(entry -> markUntold(memberOf(entry)), this::onSettled);
 
     private final List<Member> untold = new ArrayList<>();
     /** Those that are named again with the next renewal. */
     private final List<Member> refused = new ArrayList<>();
 
+    private final Set<Member> lacking = new LinkedHashSet<>();
+
     private @Nullable ReplicaLink told;
     private int toldReconnects;
     private int toldEpoch;
-    /** Of the members' positions. */
     private int era;
-
+    private boolean isRaised;
     private long renewalNs = Long.MIN_VALUE;
-    private long lastLeftOrder;
+
+    // What leases that failed have left, and how many have since the last answer.
+    private List<Debt> salvaged = List.of();
+    private long salvagedDueNs;
+    private int failures;
 
     ShardLease(Context context) {
-        this.context = context;
+        this(context, new Departures());
     }
 
-    void put(Attendance entry, SessionRecords records) {
-        Member member = byConnection.computeIfAbsent(entry.connection, (long absent) -> new Member(entry));
-        if (entry.asksForGuard && (entry.graceMs != member.askedMs || entry.generation > member.holder)) {
-            member.askedMs = entry.graceMs;
-            member.holder = entry.generation;
-            member.isOwed = true;
+    private ShardLease(Context context, Departures departures) {
+        this.context = context;
+        this.departures = departures;
+    }
+
+    /** For after an internal error, once every connection has closed: a new lease, with what this one owed. */
+    ShardLease salvage() {
+        var next = new ShardLease(context, departures);
+        next.salvaged = Stream.concat(salvaged.stream(), debts.all().stream())
+                .filter(ShardLease::canBeSent)
+                .toList();
+        next.failures = next.salvaged.isEmpty() ? 0 : failures + 1;
+        long pauseNs = failures == 0 ? 0 : FIRST_PAUSE_NS << Math.min(failures - 1, MAX_DOUBLINGS);
+        next.salvagedDueNs = context.loop().nanoTime() + pauseNs;
+        return next;
+    }
+
+    void put(Attendance entry, Shard shard) {
+        Member member = memberOf(entry);
+        if (entry.asksForGuard && (entry.requests != member.requests || entry.generation > member.generation)) {
+            member.requests = entry.requests;
+            member.generation = entry.generation;
             member.isGuarded = false;
-            if (entry.generation == Generation.NONE) {
-                records.read(entry.session, record -> onRecord(member, record));
-            }
+            owe(new Debt(entry, shard.index, false), shard);
         }
-        member.leftOrder = entry.kind == Kind.PRESENT ? Long.MAX_VALUE : Math.min(member.leftOrder, ++lastLeftOrder);
-        markUntold(member);
-        if (entry.kind == Kind.CLOSED && member.isOwed) {
-            keepLatest(member);
-        }
+        onChange(member, shard);
     }
 
     /** Whether the journal has this connection's period, as far as the primary has said. */
@@ -114,94 +115,151 @@ final class ShardLease {
 
     void onGuarded(long connection, int graceMs) {
         Member member = byConnection.get(connection);
-        if (member != null && member.askedMs == graceMs) {
-            member.isGuarded = true;
-            settle(member);
+        if (member != null && member.requests != 0 && member.entry.graceMs == graceMs) {
+            level8.settle(member.entry);
+            if (!debts.has(member.entry)) {
+                setGuarded(member, true);
+            }
         }
     }
 
-    /** {@code disconnect} is the one that a request must name, or 0. */
     void onUnguarded(long connection, long disconnect) {
         Member member = byConnection.get(connection);
-        if (member == null) {
-            return;
+        if (member != null) {
+            setGuarded(member, false);
+            if (isRaised ? disconnect != PresenceEntry.FOR_GOOD : level8.onUnguarded(member.entry, disconnect)) {
+                refused.add(member);
+            }
         }
-        member.isGuarded = false;
-        if (disconnect > member.disconnect && member.entry.kind != Kind.PRESENT) {
-            settle(member); // Its orders have been cancelled, and the guard must not run out twice.
-        } else {
-            member.disconnect =
-                    disconnect == Long.MAX_VALUE ? member.disconnect : Math.max(member.disconnect, disconnect);
-            refused.add(member);
+    }
+
+    void onGuardAnswer(int session, long request, int graceMs) {
+        for (Debt settled : debts.onAnswer(session, request, graceMs)) {
+            failures = 0;
+            Member member = byConnection.get(settled.entry.connection);
+            if (member != null) {
+                setGuarded(member, settled.graceMs == graceMs);
+            }
         }
     }
 
     void onHolder(int session, long holder) {
-        Member member = closed.get(session);
-        if (member != null && member.holder < holder) {
-            settle(member);
-        }
+        level8.onHolder(session, holder);
+        debts.onHolder(session, holder);
     }
 
-    void work(@Nullable ReplicaLink primary, int presentEra) {
-        if (era != presentEra) {
-            era = presentEra;
-            // A lost position could pass for a later disconnect, and the guard would run out twice.
-            byConnection.values().forEach(member -> member.disconnect = 0);
-        }
+    void work(Shard shard) {
+        ReplicaLink primary = shard.replicas.primary();
         long nowNs = context.clock().turnNs();
-        boolean isDue = nowNs >= renewalNs && !byConnection.isEmpty();
+        if (primary != null) {
+            follow(shard);
+        }
+        if (!salvaged.isEmpty() && nowNs >= salvagedDueNs) {
+            oweAgain(salvaged, shard);
+            salvaged = List.of();
+        }
+        boolean isDue = nowNs >= renewalNs && !(byConnection.isEmpty() && debts.isEmpty());
         if (isDue) {
             renewalNs = nowNs + RENEWAL_NS;
             refused.forEach(this::markUntold);
             refused.clear();
+            debts.retryPutOff();
+            askAgainForThoseWhoSpoke(shard);
         }
         if (primary == null && isDue) {
             forgetUntold();
         } else if (primary != null && (isDue || !untold.isEmpty() || !hasTold(primary))) {
-            send(primary);
+            tellPresence(primary);
+        }
+        if (primary != null && isRaised && debts.hasUnsent()) {
+            List<GuardRequest> requests = debts.takeUnsent(shard.replicas.known);
+            for (int next = 0; next < requests.size(); next += GuardRequest.MAX_IN_A_MESSAGE) {
+                int end = Math.min(requests.size(), next + GuardRequest.MAX_IN_A_MESSAGE);
+                primary.requests.askGuards(requests.subList(next, end));
+            }
         }
         departures.dropExpired(nowNs);
     }
 
-    private static void onRecord(Member member, @Nullable SessionRecord record) {
-        if (record != null && member.entry.generation == Generation.NONE && member.entry.kind == Kind.PRESENT) {
-            member.holder = record.versionOf(SessionValue.Slot.GENERATION);
-            member.disconnect = record.guardMark();
+    /** Only an override can lower the level. It has then ended every connection. */
+    private void follow(Shard shard) {
+        boolean isNewEra = era != shard.era();
+        boolean hasLevel = shard.replicas.known.featureLevel() >= FeatureLevel.SEEN_GUARDS;
+        if (isNewEra) {
+            era = shard.era();
+            level8.onNewEra();
+        }
+        if (hasLevel && !isRaised) {
+            isRaised = true;
+            level8.clear();
+            told = null;
+        } else if (!hasLevel && isRaised && isNewEra) {
+            isRaised = false;
+            oweAgain(debts.all(), shard);
         }
     }
 
-    /** The higher generation's request stays, unless a connection without one was here after it. */
-    private void keepLatest(Member member) {
-        Member kept = member;
-        Member other = closed.get(member.entry.session);
-        if (other != null) {
-            Member higher = other.holder > member.holder ? other : member;
-            Member lower = other.holder > member.holder ? member : other;
-            if (lower.entry.generation == Generation.NONE && lower.leftOrder > higher.leftOrder) {
-                lower.succeed(higher);
-                markUntold(lower);
-                settle(higher);
-                kept = lower;
-            } else {
-                settle(lower);
-                kept = higher;
+    private void owe(Debt debt, Shard shard) {
+        debts.add(debt);
+        if (!isRaised) {
+            level8.add(debt.entry, shard.records);
+        }
+    }
+
+    private void oweAgain(List<Debt> earlier, Shard shard) {
+        for (Debt debt : earlier) {
+            Member member = memberOf(debt.entry);
+            member.requests = debt.entry.requests;
+            owe(debt, shard);
+            onChange(member, shard);
+        }
+    }
+
+    private void onChange(Member member, Shard shard) {
+        markUntold(member);
+        if (member.entry.kind == Kind.CLOSED) {
+            level8.onClosed(member.entry);
+        }
+        debts.onChange(member.entry, shard.replicas.known);
+    }
+
+    private void setGuarded(Member member, boolean isGuarded) {
+        member.isGuarded = isGuarded;
+        if (isGuarded) {
+            lacking.remove(member);
+        } else if (isRaised && member.entry.asksForGuard && member.entry.hasPlace && lacking.add(member)) {
+            member.lacksSinceNs = context.loop().nanoTime();
+        }
+    }
+
+    /** Silence shows nothing: the client may have died before its successor ended the guard. */
+    private void askAgainForThoseWhoSpoke(Shard shard) {
+        lacking.removeIf(member -> {
+            boolean hasSpoken = member.entry.spokeNs() > member.lacksSinceNs;
+            if (hasSpoken && !debts.has(member.entry)) {
+                owe(new Debt(member.entry, shard.index, true), shard);
+                debts.onChange(member.entry, shard.replicas.known);
             }
-        }
-        closed.put(member.entry.session, kept);
+            return hasSpoken || member.entry.kind == Kind.CLOSED;
+        });
     }
 
-    private void settle(Member member) {
-        member.isOwed = false;
-        closed.remove(member.entry.session, member);
-        if (!member.isUntold) {
+    private void onSettled(Attendance entry) {
+        debts.forget(entry);
+        Member member = byConnection.get(entry.connection);
+        if (member != null && !member.isUntold) {
             forgetIfOver(member);
         }
     }
 
+    private Member memberOf(Attendance entry) {
+        return byConnection.computeIfAbsent(entry.connection, (long absent) -> new Member(entry));
+    }
+
     private void forgetIfOver(Member member) {
-        if (member.entry.kind == Kind.CLOSED && !member.isOwed) {
+        if (member.entry.kind == Kind.CLOSED && !level8.owes(member.entry)) {
             byConnection.remove(member.entry.connection);
+            level8.forget(member.entry);
         }
     }
 
@@ -226,17 +284,16 @@ final class ShardLease {
         }
     }
 
-    private void send(ReplicaLink primary) {
+    private void tellPresence(ReplicaLink primary) {
         boolean startsAnew = !hasTold(primary);
         var changes = new ArrayList<PresenceEntry>();
         if (startsAnew) {
-            for (Member member : byConnection.values()) {
-                if (primary.epoch != toldEpoch && member.generation() != Generation.NONE) {
-                    member.disconnect = 0; // The last primary's word may not have been final.
-                }
-                markUntold(member);
+            if (primary.epoch != toldEpoch) {
+                level8.onNewEpoch();
             }
+            byConnection.values().forEach(this::markUntold);
             departures.tellAll(changes);
+            debts.retryAll();
             told = primary;
             toldReconnects = primary.reconnects;
             toldEpoch = primary.epoch;
@@ -246,9 +303,9 @@ final class ShardLease {
                 departures.tell(member.entry.session, changes);
             }
             if (member.entry.access.hasEnded()) {
-                settle(member);
+                level8.settle(member.entry);
             }
-            changes.add(describe(member));
+            changes.add(level8.describe(member.entry));
             member.isUntold = false;
             forgetIfOver(member);
         }
@@ -263,20 +320,12 @@ final class ShardLease {
         } while (next < changes.size());
     }
 
-    private static PresenceEntry describe(Member member) {
-        Attendance entry = member.entry;
-        boolean asks = member.isOwed || (entry.asksForGuard && entry.kind == Kind.PRESENT);
-        return new PresenceEntry(
-                entry.kind,
-                entry.session,
-                entry.connection,
-                member.generation(),
-                entry.graceMs,
-                asks
-                        ? new PresenceEntry.Request(
-                                entry.generation == Generation.NONE ? member.holder : entry.generation,
-                                member.disconnect)
-                        : null,
-                0);
+    private static boolean canBeSent(Debt debt) {
+        try {
+            GuardDebts.requestOf(List.of(debt), 0);
+            return true;
+        } catch (MalformedDataException e) {
+            return false;
+        }
     }
 }

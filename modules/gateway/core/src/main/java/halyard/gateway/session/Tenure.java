@@ -206,6 +206,7 @@ public final class Tenure {
                 sender.isNamed() ? Setting.Guard.problem(periodMs) : "session 0 has no orders to cancel on disconnect";
         if (problem == null && sender.isOpen()) {
             sender.graceMs = (int) periodMs;
+            presence.onRequest();
             onUse();
             announce();
         }
@@ -236,12 +237,14 @@ public final class Tenure {
     void announce() {
         if (sender.isOpen() && (state == State.NUMBERED || sender.graceMs != 0)) {
             // While it has no rank, its request is a sharer's.
-            boolean mayAsk = state == State.SHARING
-                    || state == State.NUMBERED
-                    || (state == State.RANKING && hasSpokenSinceAnswer);
+            boolean hasPlace = state == State.SHARING || state == State.NUMBERED;
+            boolean mayAsk = hasPlace || (state == State.RANKING && hasSpokenSinceAnswer);
             // One that may have a FIX name's number must not give that name an option.
             presence.update(
-                    sender.generation, sender.graceMs, sender.graceMs != 0 && mayAsk && !sender.is(Caller.CLAIMING));
+                    sender.generation,
+                    sender.graceMs,
+                    sender.graceMs != 0 && mayAsk && !sender.is(Caller.CLAIMING),
+                    hasPlace);
         }
     }
 

@@ -2,6 +2,7 @@ package halyard.gateway.uplink;
 
 import halyard.gateway.base.AwakeClock;
 import halyard.orders.Era;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.Phase;
@@ -23,6 +24,8 @@ public final class ReplicaLink {
     public long historyOffset;
 
     public long trailsWholeFrom;
+    /** In force, as far as it has matched. */
+    public int featureLevel;
 
     /** The journal that it knows of and has not matched. */
     long lagBytes;
@@ -135,6 +138,9 @@ public final class ReplicaLink {
         historyOffset = status.historyOffset();
         lagBytes = status.lagBytes();
         trailsWholeFrom = status.trailsWholeFrom();
+        boolean hasLevel9 = status.actingVersion() >= FeatureLevel.SEEN_GUARDS;
+        featureLevel = hasLevel9 ? status.featureLevel() : FeatureLevel.OLDEST_PEER;
+        requests.setTellsFirstOrders(hasLevel9);
         statusNs = clock.nowNs();
         isUnheard = status.silenceNs() > 2 * socket.pingIntervalNs;
         answeredNs = isUnheard ? answeredNs : statusNs;

@@ -41,8 +41,11 @@ public interface ReplicaListener {
     /** The grace period that a connection has asked for is final. */
     void onGuarded(long connection, int graceMs);
 
-    /** The journal lacks it. A request for it must name the {@code disconnect} at that position, unless that is 0. */
+    /** The journal lacks it, or the primary can't tell. See the message Unguarded. */
     void onUnguarded(long connection, long disconnect);
+
+    /** See the message GuardAnswer. */
+    void onGuardAnswer(int session, long request, int graceMs);
 
     /** The primary has journaled that generation, so the session's lower ones are over. */
     void onHolder(int session, long generation);

@@ -9,6 +9,7 @@ import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
+import halyard.shardprotocol.sbe.GuardAnswerDecoder;
 import halyard.shardprotocol.sbe.GuardedDecoder;
 import halyard.shardprotocol.sbe.LaterGenerationDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
@@ -90,6 +91,10 @@ final class ReplicaReader implements ReplicaSocket.Reader {
             case UnguardedDecoder.TEMPLATE_ID -> {
                 var unguarded = new UnguardedDecoder().wrapAndApplyHeader(frame, 0, header);
                 listener.onUnguarded(unguarded.connection(), unguarded.disconnect());
+            }
+            case GuardAnswerDecoder.TEMPLATE_ID -> {
+                var answer = new GuardAnswerDecoder().wrapAndApplyHeader(frame, 0, header);
+                listener.onGuardAnswer(answer.session(), answer.request(), answer.graceMs());
             }
             case LaterGenerationDecoder.TEMPLATE_ID -> {
                 var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);

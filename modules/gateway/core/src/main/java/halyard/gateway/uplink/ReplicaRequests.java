@@ -10,10 +10,12 @@ import halyard.orders.MassCancel;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.SessionWrite;
+import halyard.shardprotocol.sbe.AskGuardsEncoder;
 import halyard.shardprotocol.sbe.AskRanksEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CarryTripsEncoder;
@@ -83,6 +85,11 @@ public final class ReplicaRequests extends LinkRequests {
         filterBarrier.clear();
         orderCredit.reset();
         urgentCredit.reset();
+    }
+
+    /** Only a replica that knows {@link halyard.orders.FeatureLevel#SEEN_GUARDS} can read of them. */
+    void setTellsFirstOrders(boolean tells) {
+        batch.tellsFirstOrders = tells;
     }
 
     /** For the link to the primary. See {@link CreditShares}. */
@@ -216,6 +223,16 @@ public final class ReplicaRequests extends LinkRequests {
                 .startsAnew(startsAnew ? Bool.YES : Bool.NO)
                 .asOfNs(asOfNs)
                 .putChanges(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    public void askGuards(List<GuardRequest> requests) {
+        tellHeeded();
+        byte[] bytes = EncodedLists.encode(requests, GuardRequest::write);
+        commit(new AskGuardsEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
+                .core(core.dialer)
+                .putRequests(bytes, 0, bytes.length)
                 .limit());
     }
 

@@ -52,6 +52,8 @@ public final class Replicas {
     /** When another site last came into reach, after none had been. */
     private long rejoinedNs = Long.MAX_VALUE;
 
+    public final KnownHistory known;
+
     public Replicas(CoreLinks core, int shard, EventFilter eventFilter, ReplicaListener listener) {
         Context context = core.context;
         this.core = core;
@@ -59,6 +61,7 @@ public final class Replicas {
         this.clock = context.clock();
         this.eventFilter = eventFilter;
         this.listener = listener;
+        known = new KnownHistory(core, shard);
         isFirst = context.isFirst();
         geography = context.venue().geography();
         List<Site> byDistance =
@@ -144,6 +147,7 @@ public final class Replicas {
     /** Returns how long it can wait. */
     public long work() {
         reviewRest();
+        known.share();
         long waitNs = Long.MAX_VALUE;
         for (ReplicaLink link : links) {
             waitNs = Math.min(waitNs, link.socket.work());

@@ -3,6 +3,7 @@ package halyard.gateway.uplink;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.shardprotocol.Naming;
+import halyard.shardprotocol.SubmitEntry;
 import org.jspecify.annotations.Nullable;
 
 /** An action, and what a replica is told with it. Mutable and reused. */
@@ -27,6 +28,7 @@ public class Submission {
     public int graceMs;
     public long generation;
     public boolean keepsGuard;
+    public long firstOrderSeen = SubmitEntry.NOT_FIRST;
     public boolean followsMassCancel;
     /** A new order has an empty one if it may be a root. */
     public @Nullable Naming naming;

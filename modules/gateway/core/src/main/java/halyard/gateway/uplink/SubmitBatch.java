@@ -23,6 +23,8 @@ final class SubmitBatch {
     private int epoch;
     private long sentNs;
 
+    boolean tellsFirstOrders;
+
     boolean isEmpty() {
         return out.offset() == start;
     }
@@ -46,6 +48,7 @@ final class SubmitBatch {
         entry.graceMs = attempt.graceMs;
         entry.generation = attempt.generation;
         entry.keepsGuard = attempt.keepsGuard;
+        entry.firstOrderSeen = tellsFirstOrders ? attempt.firstOrderSeen : SubmitEntry.NOT_FIRST;
         entry.followsMassCancel = attempt.followsMassCancel;
         entry.naming = attempt.action.hasRef() ? attempt.naming : null;
         entry.mayBeRoot = attempt.naming != null && entry.naming == null;

@@ -6,6 +6,7 @@ import halyard.venue.Geography;
 import halyard.venue.Venue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /** The little that the links of a gateway's cores have in common. None of it is on the path of an order. Safe from any thread. */
 public final class Uplink {
@@ -25,6 +26,9 @@ public final class Uplink {
     /** By shard, a bit for each site that the first core hears. None, unless all is well with its stream. */
     final AtomicIntegerArray heardByFirst;
 
+    /** By shard, the latest that any core has heard of. See {@link KnownHistory}. */
+    final AtomicLongArray knownPlaces;
+
     /** When it last looked, on the loops' clock. */
     volatile long firstLookedNs;
 
@@ -41,6 +45,7 @@ public final class Uplink {
         this.settings = settings;
         this.sharesSockets = sharesSockets;
         heardByFirst = new AtomicIntegerArray(venue.shardCount());
+        knownPlaces = new AtomicLongArray(venue.shardCount());
         credit = new CreditShares(venue.shardCount(), Math.max(1, orderCores));
     }
 

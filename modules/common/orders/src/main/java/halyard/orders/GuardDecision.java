@@ -1,0 +1,45 @@
+package halyard.orders;
+
+/**
+ * A request for cancel-on-disconnect, as the primary has judged it. It covers the session's untied orders, unless one of them came
+ * after its gateway had read it. Only the matcher knows that.
+ *
+ * @param asked the last position that its gateway knew of then
+ * @param isOfHolder if so, only a sharer's order can have come after it
+ * @param isCurrent its client had outlived all that was last decided of the guard. So it sets the period, and covers tied orders.
+ * @param core the random number of the gateway core that sent it, which orders its own requests
+ * @param isPresent its connection was still there
+ */
+public record GuardDecision(
+        int session, int graceMs, long asked, boolean isOfHolder, boolean isCurrent, long core, boolean isPresent)
+        implements Control {
+    private static final int OF_HOLDER = 1;
+    private static final int CURRENT = 2;
+    private static final int PRESENT = 4;
+
+    public GuardDecision {
+        if (session <= 0 || SessionKey.number(session) == 0 || Setting.Guard.problem(graceMs) != null) {
+            throw new IllegalArgumentException("a session or its grace period is out of range");
+        }
+    }
+
+    static GuardDecision readFields(ByteReader in) {
+        int flags = in.readByte();
+        return new GuardDecision(
+                in.readVarInt(),
+                in.readVarInt(),
+                in.readVarLong(),
+                (flags & OF_HOLDER) != 0,
+                (flags & CURRENT) != 0,
+                in.readWord(Long.BYTES),
+                (flags & PRESENT) != 0);
+    }
+
+    void writeFields(ByteWriter out) {
+        out.writeByte((isOfHolder ? OF_HOLDER : 0) | (isCurrent ? CURRENT : 0) | (isPresent ? PRESENT : 0));
+        out.writeVarLong(session);
+        out.writeVarLong(graceMs);
+        out.writeVarLong(asked);
+        out.writeWord(core, Long.BYTES);
+    }
+}

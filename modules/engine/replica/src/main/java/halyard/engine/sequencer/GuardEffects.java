@@ -1,0 +1,63 @@
+package halyard.engine.sequencer;
+
+import halyard.orders.Action;
+import halyard.orders.Control;
+import halyard.orders.FeatureLevel;
+import halyard.orders.GuardDecision;
+import halyard.orders.Setting;
+import halyard.shardprotocol.SubmitEntry;
+import org.jspecify.annotations.Nullable;
+
+/** On the primary: what an action does to its session's cancel-on-disconnect, and which entries move the session's mark. */
+final class GuardEffects {
+    private final Guards guards;
+    private final Holders holders;
+
+    GuardEffects(Guards guards, Holders holders) {
+        this.guards = guards;
+        this.holders = holders;
+    }
+
+    /** Sets the action's own bits, and returns the entry that must go ahead of it, if any. */
+    Setting.@Nullable Guard decide(Attempt attempt, int featureLevel) {
+        Action action = attempt.action;
+        boolean hasTies = featureLevel >= FeatureLevel.SEEN_GUARDS;
+        boolean ties = action.wouldTie(!attempt.keepsGuard, attempt.graceMs != 0);
+        boolean releases = (!hasTies || attempt.firstOrderSeen != SubmitEntry.NOT_FIRST)
+                && !ties
+                && action.entersAnOrder()
+                && !(hasTies && isOvertaken(attempt));
+        action.ties = hasTies && ties;
+        action.releases = hasTies && releases;
+        if (ties && !attempt.keepsGuard && guards.tiedGraceOf(action.session) != attempt.graceMs) {
+            return new Setting.Guard(action.session, attempt.graceMs);
+        }
+        return releases && guards.has(action.session) ? new Setting.Guard(action.session, 0) : null;
+    }
+
+    /** Hears each action that follows the matched ones. */
+    void note(Action action, long position) {
+        if (action.releases) {
+            holders.markGuard(action.session, position);
+        }
+    }
+
+    /** Likewise each control, before the guards do. */
+    void note(Control control, long position) {
+        if (control instanceof GuardDecision request && request.isCurrent()) {
+            holders.markGuard(request.session(), position);
+        } else if (control instanceof Control.Disconnect gone) {
+            gone.sessions().stream()
+                    .filter(session -> guards.tiedGraceOf(session) != 0)
+                    .forEach(session -> holders.markGuard(session, position));
+        }
+    }
+
+    /** An order that was in doubt must not end a guard that a client has since been told of. Its connection's next one will. */
+    private boolean isOvertaken(Attempt attempt) {
+        int session = attempt.action.session;
+        return guards.has(session)
+                && guards.of(session).scope().isConfirmed()
+                && attempt.firstOrderSeen < holders.guardMarkOf(session);
+    }
+}

@@ -1,0 +1,231 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Site;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A request for cancel-on-disconnect covers what it has seen, and only a client's own message renews it. */
+final class SeenGuardTest extends PlainScenario {
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void aDeadClientTakesNothingFromItsSuccessor(boolean deadOneShares, boolean successorShares) {
+        PlainClient dead = guarded(deadOneShares ? share(Site.NORTH) : logOn(Site.NORTH));
+        order(dead, "old");
+        dead.stopPinging();
+
+        PlainClient successor = successorShares ? share(Site.SOUTH) : logOn(Site.SOUTH);
+        order(successor, "new");
+        run(4000);
+
+        assertThat(cancelsHeardBy(successor)).isEmpty();
+    }
+
+    @Test
+    void oneThatLivesTakesItsOwnBackHoweverBusyTheOtherIs() {
+        PlainClient living = guarded(share(Site.NORTH));
+        order(living, "own");
+        PlainClient busy = share(Site.SOUTH);
+        for (int i = 0; i < 60; i++) {
+            order(busy, "other" + i);
+            if (i == 40) {
+                living.close();
+            }
+            run(50);
+        }
+
+        assertThat(cancelsHeardBy(busy)).containsExactly("own");
+    }
+
+    @Test
+    void askingAgainCoversWhatHasComeSince() {
+        PlainClient asker = guarded(share(Site.NORTH));
+        PlainClient other = share(Site.SOUTH);
+        order(other, "later");
+        run(100);
+
+        guarded(asker).close();
+        run(1000);
+
+        assertThat(cancelsHeardBy(other)).containsExactly("later");
+    }
+
+    /** Its gateway hears nothing of what the first has done. */
+    @Test
+    void aSecondRequestFromOneCoreFollowsItsFirst() {
+        PlainClient watcher = share(Site.SOUTH);
+        overHttp("http");
+        PlainClient asker = share(Site.WEST);
+        asker.cancelOnDisconnect(60_000);
+        run(5);
+
+        asker.cancelOnDisconnect(500);
+        asker.close();
+        run(2000);
+
+        assertThat(cancelsHeardBy(watcher)).containsExactly("http");
+    }
+
+    @Test
+    void aLogonThatAwaitsItsRankTakesNothingFromALaterHolder() {
+        cutOffWest();
+        var unranked =
+                new PlainClient(venue, Site.WEST, Site.COUNT + 5, 1, OptionalLong.of(0), each -> each.reachable = true);
+        run(1100);
+        guarded(unranked);
+        PlainClient holder = logOn(Site.NORTH);
+        order(holder, "new");
+        overHttp("http");
+
+        heal();
+
+        assertThat(unranked.isOpen()).isFalse();
+        assertThat(cancelsHeardBy(holder)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSharerThatAsksAndLeavesAtOnceCoversTheLastHoldersOrders(boolean inACut) {
+        logOnWithOrder(Site.WEST).close();
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient sharer = share(Site.WEST);
+        if (inACut) {
+            cutOffWest();
+        }
+
+        sharer.cancelOnDisconnect(500);
+        sharer.close();
+        run(3000);
+        heal();
+
+        assertThat(cancelsHeardBy(watcher)).containsExactly("order");
+    }
+
+    /** The gateway may read of the order before it reads the request. */
+    @Test
+    void aRequestThatWaitedInAFrozenGatewayHasNotSeenWhatCameMeanwhile() {
+        PlainClient asker = share(Site.WEST);
+        PlainClient later = share(Site.NORTH);
+        SimulatedGateway west = venue.gateway(Site.WEST);
+        west.loop().pause();
+        run(100);
+        order(later, "first");
+        asker.cancelOnDisconnect(500);
+        asker.close();
+        run(50);
+        order(later, "second");
+
+        west.loop().resume();
+        run(3000);
+
+        assertThat(cancelsHeardBy(later)).isEmpty();
+    }
+
+    @Test
+    void aClosedSharersOrderInDoubtLeavesAGuardThatWasConfirmedSince() {
+        PlainClient sharer = share(Site.WEST);
+        PlainClient next = share(Site.NORTH);
+        PlainClient watcher = share(Site.SOUTH);
+        venue.gateway(Site.WEST).loop().pause();
+        sharer.buy("late");
+        sharer.close();
+        order(guarded(next), "own");
+        assertThat(next.guarded).isTrue();
+        next.close();
+        run(20);
+
+        venue.gateway(Site.WEST).loop().resume();
+        run(3000);
+
+        assertThat(watcher.heard).containsExactly("own RESTED", "late RESTED", "own DISCONNECT");
+    }
+
+    @Test
+    void anAmendmentWithTheOptionTiesItsOrder() {
+        PlainClient asker = guarded(share(Site.NORTH));
+        PlainClient other = share(Site.SOUTH);
+        order(other, "amended");
+        order(other, "untouched");
+
+        asker.replace("amendment", "amended");
+        asker.awaitAnswer("amendment");
+        asker.close();
+        run(1000);
+
+        assertThat(cancelsHeardBy(other)).containsExactly("amended");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSidesThatAQuoteKeepsBecomeItsOwn(boolean lastHasOption) {
+        PlainClient other = share(Site.SOUTH);
+        PlainClient asker = guarded(share(Site.NORTH));
+        order(other, "unseen");
+        run(1000);
+        (lastHasOption ? other : asker).quote("first");
+        run(100);
+        (lastHasOption ? asker : other).quote("last");
+        run(100);
+
+        asker.close();
+        run(1000);
+
+        assertThat(cancelsHeardBy(other)).hasSize(lastHasOption ? 2 : 0).doesNotContain("unseen");
+    }
+
+    @Test
+    void aStaleRequestStillCoversTheUntiedOrdersThatItHadSeen() {
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient other = guarded(share(Site.NORTH));
+        order(watcher, "seen");
+        run(1000);
+        PlainClient stale = share(Site.WEST);
+        cutOffWest();
+        guarded(stale).close();
+        other.close();
+        run(2000);
+        overHttp("later");
+
+        heal();
+
+        assertThat(cancelsHeardBy(watcher)).containsExactly("seen");
+    }
+
+    private PlainClient guarded(PlainClient client) {
+        client.cancelOnDisconnect(500);
+        run(150);
+        return client;
+    }
+
+    private void overHttp(String id) {
+        buyOverHttp(id);
+        run(200);
+    }
+
+    private static void order(PlainClient client, String id) {
+        client.buy(id);
+        assertThat(client.awaitAnswer(id)).endsWith("RESTED");
+    }
+
+    private static List<String> cancelsHeardBy(PlainClient client) {
+        return client.heard.stream()
+                .filter(line -> line.endsWith(" DISCONNECT"))
+                .map(line -> line.substring(0, line.indexOf(' ')))
+                .toList();
+    }
+
+    private void cutOffWest() {
+        network.cut(WEST, NORTH);
+        network.cut(WEST, Site.SOUTH.ordinal());
+    }
+
+    private void heal() {
+        network.heal();
+        run(6000);
+    }
+}
