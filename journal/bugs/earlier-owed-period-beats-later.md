@@ -19,7 +19,7 @@ One thread saw both leave, so a counter orders them, and no clock does. Between 
 
 **Cost.** 16 bytes for each connection that has a generation or a period, on each shard. Orders pay nothing.
 
-**Still open.** Requests are compared as their connections close. If one of the two is silent but still open when the cut ends, the one with the generation wins. A gateway closes a silent binary or WebSocket connection after 10 s.
-To compare them as they fall silent, one that speaks again would have to get its request back, and give up a generation that it had inherited. That is not built.
+**What that left.** Requests were compared as their connections closed. If one of the two was silent but still open when the cut ended, the one with the generation won.
+From feature level 9, a core [sends one request for each session](../seen-guards.md), and picks its period as it sends it.
 
-**Test.** `OwedGuardTest.oneThatHadNoRankFollowsAnEarlierOneAtItsGateway` and `butNotAHolderThatStayedLonger`. `andOneThatIsSilentButStillOpen` is expected to fail.
+**Test.** `OwedGuardTest.oneThatHadNoRankFollowsAnEarlierOneAtItsGateway`, `butNotAHolderThatStayedLonger` and `andOneThatIsSilentButStillOpen`.

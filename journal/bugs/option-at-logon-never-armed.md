@@ -18,6 +18,6 @@ Since 0.5.0 [one number now holds a session](../one-holder.md). The request is o
 No design avoids it. Take two runs that differ only in the request, which the gateway reads just before its machine dies for good, and whose client never returns. The survivors see the same in both, so they cancel the orders in both or in neither.
 To answer a logon only once every shard has the request would leave the same orders open, and let one lost shard keep sessions from all the others.
 
-If another shard has the request, the survivors could tell, and gateways could carry it across as they do a trip. That is not built. It would end only that case, and a client could still rely on nothing but each shard's `guarded`.
+If another shard has a holder's request, the survivors can tell, and from feature level 9 the other gateways [carry it across](../seen-guards.md#a-request-that-another-shard-has). A sharer's is not carried. A client can still rely on nothing but each shard's `guarded`.
 
-**Test.** `OwedGuardTest`, whose `itOutlivesItsGatewayToo` is expected to fail.
+**Test.** `OwedGuardTest`, whose `itOutlivesItsGatewayToo` is expected to fail, and `CarriedGuardTest`.

@@ -22,8 +22,8 @@ A debt may name lost history, so four rules apply in a new era:
 - A withdrawal takes no mark for its own, since the slot's versions are given out again. It only lowers the mark that it finds, and writes none if it finds none.
 - Its write dates that mark in the new era. So it notes that the history has changed, and after a skipped era goes back to position 0, as the next logon would have.
 
-**What is still dropped.** A lease that an internal error has come through, since the error might otherwise recur in every turn.
-After an override, the primary also refuses an owed guard if the session's guard has already run out under that generation, or if it is a sharer's and the holder that it names is lost. It can't tell those from a late copy.
+**What 0.5.0 still dropped.** A lease that an internal error had come through, since the error might otherwise recur in every turn. A new lease now takes over its debts, but for any that no message could carry. If it fails too, they wait for 1 s, and twice as long each time.
+After an override, the primary also refused a sharer's request if the holder that it named was lost. From feature level 9 [a request names positions](../seen-guards.md), which the primary lowers to the cut, and the second rule above is gone.
 A FIX name's copy on another shard is no debt: if it is dropped, that name's next logon writes it.
 
-**Tests.** `DebtsTest`, of which six cases failed with the first fix, two in `LongCutTest` and one in `FailuresTest`. The tester's three scripts passed on the first fix.
+**Tests.** `DebtsTest`, of which six cases failed with the first fix, two in `LongCutTest` and two in `FailuresTest`. The tester's three scripts passed on the first fix.

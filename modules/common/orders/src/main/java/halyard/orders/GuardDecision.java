@@ -4,23 +4,30 @@ package halyard.orders;
  * A request for cancel-on-disconnect, as the primary has judged it. It covers the session's untied orders, unless one of them came
  * after its gateway had read it. Only the matcher knows that.
  *
+ * @param generation of the holder that asked, or 0
  * @param asked the last position that its gateway knew of then
- * @param isOfHolder if so, only a sharer's order can have come after it
  * @param isCurrent its client had outlived all that was last decided of the guard. So it sets the period, and covers tied orders.
  * @param core the random number of the gateway core that sent it, which orders its own requests
  * @param isPresent its connection was still there
  */
 public record GuardDecision(
-        int session, int graceMs, long asked, boolean isOfHolder, boolean isCurrent, long core, boolean isPresent)
+        int session, int graceMs, long generation, long asked, boolean isCurrent, long core, boolean isPresent)
         implements Control {
-    private static final int OF_HOLDER = 1;
-    private static final int CURRENT = 2;
-    private static final int PRESENT = 4;
+    /** Of a request that a gateway has carried from another shard. */
+    public static final long NO_CORE = 0;
+
+    private static final int CURRENT = 1;
+    private static final int PRESENT = 2;
 
     public GuardDecision {
         if (session <= 0 || SessionKey.number(session) == 0 || Setting.Guard.problem(graceMs) != null) {
             throw new IllegalArgumentException("a session or its grace period is out of range");
         }
+    }
+
+    /** If so, only a sharer's order can have come after it. */
+    public boolean isOfHolder() {
+        return generation != Generation.NONE;
     }
 
     static GuardDecision readFields(ByteReader in) {
@@ -29,16 +36,17 @@ public record GuardDecision(
                 in.readVarInt(),
                 in.readVarInt(),
                 in.readVarLong(),
-                (flags & OF_HOLDER) != 0,
+                in.readVarLong(),
                 (flags & CURRENT) != 0,
                 in.readWord(Long.BYTES),
                 (flags & PRESENT) != 0);
     }
 
     void writeFields(ByteWriter out) {
-        out.writeByte((isOfHolder ? OF_HOLDER : 0) | (isCurrent ? CURRENT : 0) | (isPresent ? PRESENT : 0));
+        out.writeByte((isCurrent ? CURRENT : 0) | (isPresent ? PRESENT : 0));
         out.writeVarLong(session);
         out.writeVarLong(graceMs);
+        out.writeVarLong(generation);
         out.writeVarLong(asked);
         out.writeWord(core, Long.BYTES);
     }

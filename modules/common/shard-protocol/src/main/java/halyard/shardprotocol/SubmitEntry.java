@@ -36,8 +36,8 @@ public final class SubmitEntry {
     /** It came by no connection of its session, whose cancel-on-disconnect therefore stays as it is. */
     public boolean keepsGuard;
     /**
-     * Only of a new order whose connection lacks the option, and has yet to {@linkplain Action#releases release} on this shard: the
-     * position that its gateway knew on reading it. A release before 0.6.0 can't read it.
+     * Only of a new order whose connection lacks the option, and has had none acked on this shard: the position that its
+     * gateway knew at its logon. See {@link Action#releases}. A release before 0.6.0 can't read it.
      */
     public long firstOrderSeen = NOT_FIRST;
     /** It is refused if a mass cancel that its session sent on this link is, from the last one that followed none. */

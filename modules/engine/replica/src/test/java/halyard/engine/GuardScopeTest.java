@@ -40,7 +40,7 @@ final class GuardScopeTest {
         shard.match(1, order::write);
         long asked = shard.state.position - (hasSeenIt ? 0 : 1);
         restart();
-        shard.match(1, new GuardDecision(SESSION, 500, asked, isOfHolder, isCurrent, -7, true)::write);
+        shard.match(1, new GuardDecision(SESSION, 500, isOfHolder ? 3 : 0, asked, isCurrent, -7, true)::write);
         restart();
         shard.match(1, new Control.Disconnect(List.of(SESSION))::write);
         restart();

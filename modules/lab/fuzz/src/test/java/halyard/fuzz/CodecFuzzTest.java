@@ -40,7 +40,7 @@ class CodecFuzzTest {
                 new Control.Disconnect(List.of(1, 2)),
                 new Control.CancelOrder(7, 3, 1, request.id()),
                 new Control.EndSweep(7),
-                new GuardDecision(1, 500, 7, true, true, -1, true),
+                new GuardDecision(1, 500, 3, 7, true, -1, true),
                 new Setting.Guard(1, 500).covering(7),
                 new Control.Swept(7, CancelCause.MASS_CANCEL, 1, request, 2));
         Stream<Consumer<EventWriter>> controls =

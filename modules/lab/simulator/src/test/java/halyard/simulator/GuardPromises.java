@@ -101,7 +101,7 @@ final class GuardPromises {
         if (sent.isUntied() && by != null) {
             untiedHeardMs = nowMs;
             if (!by.hasReleased && !isOfLevel8) {
-                endings.add(new Ending(sent.sentMs, nowMs, by));
+                endings.add(new Ending(by.cameMs, nowMs, by));
             }
             by.hasReleased |= !isOfLevel8;
         }

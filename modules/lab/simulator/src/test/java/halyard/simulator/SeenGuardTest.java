@@ -126,12 +126,18 @@ final class SeenGuardTest extends PlainScenario {
         assertThat(cancelsHeardBy(later)).isEmpty();
     }
 
-    @Test
-    void aClosedSharersOrderInDoubtLeavesAGuardThatWasConfirmedSince() {
+    /** It waits in a frozen gateway, or on its way there. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClosedSharersOrderInDoubtLeavesAGuardThatWasConfirmedSince(boolean waitsInTheGateway) {
         PlainClient sharer = share(Site.WEST);
         PlainClient next = share(Site.NORTH);
         PlainClient watcher = share(Site.SOUTH);
-        venue.gateway(Site.WEST).loop().pause();
+        if (waitsInTheGateway) {
+            venue.gateway(Site.WEST).loop().pause();
+        } else {
+            network.setDelay(sharer.zone, WEST, 300 * SimulatedVenue.MS, 0);
+        }
         sharer.buy("late");
         sharer.close();
         order(guarded(next), "own");
@@ -139,7 +145,9 @@ final class SeenGuardTest extends PlainScenario {
         next.close();
         run(20);
 
-        venue.gateway(Site.WEST).loop().resume();
+        if (waitsInTheGateway) {
+            venue.gateway(Site.WEST).loop().resume();
+        }
         run(3000);
 
         assertThat(watcher.heard).containsExactly("own RESTED", "late RESTED", "own DISCONNECT");

@@ -233,7 +233,7 @@ final class TakeoverTest extends Scenario {
 
     /** By orders whose IDs are as long as that takes. */
     private long extendSouthsJournalToOneOf(Set<Long> ends) {
-        long before = journal(south).end();
+        long before = endAfterAnOrderInSouth("z"); // A connection's first order is longer.
         long lengthWithoutId = endAfterAnOrderInSouth("a") - before - 1;
         for (char letter = 'b'; !ends.contains(journal(south).end()); letter++) {
             long endWithoutId = journal(south).end() + lengthWithoutId;

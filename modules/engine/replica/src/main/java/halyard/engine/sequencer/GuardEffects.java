@@ -53,7 +53,7 @@ final class GuardEffects {
         }
     }
 
-    /** An order that was in doubt must not end a guard that a client has since been told of. Its connection's next one will. */
+    /** A connection that was there before a client's request is not its successor. Its order may have been on its way for any time. */
     private boolean isOvertaken(Attempt attempt) {
         int session = attempt.action.session;
         return guards.has(session)

@@ -46,8 +46,8 @@ final class GuardRequests {
             sequencer.append(new GuardDecision(
                     session,
                     request.graceMs(),
+                    request.generation(),
                     keptOf(request.asked()),
-                    isOfHolder,
                     isCurrent,
                     core,
                     request.isPresent()));
@@ -68,7 +68,9 @@ final class GuardRequests {
     private boolean hasSeenLastDecision(GuardRequest request, long core) {
         int session = request.session();
         long decided = holders.guardMarkOf(session);
-        if (decided != 0 && guards.of(session).scope().core() == core) {
+        if (decided != 0
+                && core != GuardDecision.NO_CORE
+                && guards.of(session).scope().core() == core) {
             return true;
         }
         long holderCame = request.generation() == Generation.NONE ? holders.generationPositionOf(session) : 0;

@@ -32,9 +32,6 @@ public abstract class Sender extends Caller {
         /** See {@link Pacing}. */
         long pacedUntilNs;
 
-        /** The stream has shown an order of this connection that {@linkplain Action#releases released}. */
-        boolean hasReleased;
-
         @Nullable
         Lines lines;
     }
@@ -57,8 +54,11 @@ public abstract class Sender extends Caller {
     /** A bit for each of the first shards whose stream has shown an action of this very connection as the holder's. */
     private long seenToHold;
 
-    /** Likewise a copy of {@link OnShard#hasReleased}, which a plain order must not reach for. */
-    private long seenToRelease;
+    /** Likewise for a new order. It keeps a plain order from reaching for {@link #firstOrdersSeen}. */
+    private long seenToOrder;
+
+    /** By shard. See {@link SubmitEntry#firstOrderSeen}. */
+    private long[] firstOrdersSeen = {};
 
     protected Sender(Context context, int key, Meters meters, OrderListener listener) {
         super(context, key, meters, listener);
@@ -112,25 +112,27 @@ public abstract class Sender extends Caller {
         if (sequenced.sender != Action.UNNAMED && !sequenced.isShared && generation != Generation.NONE) {
             seenToHold |= bitOf(shard);
         }
-        if (sequenced.releases) {
-            seenToRelease |= bitOf(shard);
-            on(shard).hasReleased = true;
+        if ((seenToOrder & bitOf(shard)) == 0 && isConnection && sequenced.entersAnOrder()) {
+            seenToOrder |= bitOf(shard);
+            firstOrdersSeen[shard] = SubmitEntry.NOT_FIRST;
         }
+    }
+
+    /** Call it as a connection logs on, with the position that is known of each shard. It keeps the array. */
+    public void onLogon(long[] positions) {
+        firstOrdersSeen = positions;
     }
 
     /** Says what an action does to cancel-on-disconnect. The primary decides its bits, but an ack is quickest if they stay. */
     void describeGuard(Submission attempt, int shard, KnownHistory known) {
         Action action = attempt.action;
         boolean ties = action.wouldTie(isConnection, graceMs != 0);
-        boolean isFirst = (seenToRelease & bitOf(shard)) == 0 && !ties && action.entersAnOrder();
-        action.ties = false;
-        action.releases = false;
-        attempt.firstOrderSeen = isFirst ? 0 : SubmitEntry.NOT_FIRST; // The raise may be ahead of this gateway.
-        if ((ties || isFirst) && known.featureLevel() >= FeatureLevel.SEEN_GUARDS) {
-            action.ties = ties;
-            action.releases = isFirst && !on(shard).hasReleased;
-            attempt.firstOrderSeen = action.releases ? known.positionAt(inputSinceNs) : SubmitEntry.NOT_FIRST;
-        }
+        boolean mayBeFirst = (seenToOrder & bitOf(shard)) == 0 && !ties && action.entersAnOrder();
+        attempt.firstOrderSeen = mayBeFirst ? firstOrdersSeen[shard] : SubmitEntry.NOT_FIRST;
+        boolean isFirst = attempt.firstOrderSeen != SubmitEntry.NOT_FIRST;
+        boolean hasBits = (ties || isFirst) && known.featureLevel() >= FeatureLevel.SEEN_GUARDS;
+        action.ties = hasBits && ties;
+        action.releases = hasBits && isFirst;
     }
 
     OnShard on(int shard) {

@@ -30,6 +30,7 @@ import halyard.gateway.uplink.Replicas;
 import halyard.gateway.uplink.Uplink;
 import halyard.orders.Definitions;
 import halyard.orders.DirectoryMark;
+import halyard.orders.GuardDecision;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
@@ -70,6 +71,9 @@ public final class GatewayCore implements Duty {
     private final Instruments instruments;
     private final Waitlist<NumberClaim> claims = new Waitlist<>(NumberClaim::work);
 
+    /** It hears nothing unless this is a gateway's first core. */
+    private final GuardCarrier guards;
+
     private @Nullable TripCarrier trips;
 
     /** A core by itself, with links of its own. */
@@ -95,6 +99,7 @@ public final class GatewayCore implements Duty {
         shards = new Shard[venue.shardCount()];
         presence = new Presence(context.loop(), clock, shards);
         Arrays.setAll(shards, index -> newShard(index, 0, new ShardLease(context)));
+        guards = new GuardCarrier(clock, shards);
         barriers = new Barriers(context, shards);
         keyLease = new KeyLeaseRenewals(logins.lease);
         directory = new DirectoryCopies(context, logins, instruments, byShard(shard -> shard.rules));
@@ -303,6 +308,7 @@ public final class GatewayCore implements Duty {
         if (trips != null) {
             trips.work();
         }
+        guards.work();
         heldStarts.work();
         claims.look();
         links.setHasSessions(sessions.count() > 0 || names.areAwaited());
@@ -441,6 +447,9 @@ public final class GatewayCore implements Duty {
         public void onControl(Shard shard, EventReader event) {
             if (trips != null && event.control != null) {
                 trips.onControl(shard, event.control);
+                if (context.isFirst() && event.control instanceof GuardDecision request) {
+                    guards.onDecision(shard.index, request);
+                }
                 chores.hurry();
             }
         }
@@ -454,6 +463,7 @@ public final class GatewayCore implements Duty {
         @Override
         public void onHolder(int shard, int session, long generation) {
             sessions.named.of(session).forEach(connection -> connection.tenure.onHolder(shard, generation));
+            guards.onHolder(shard, session, generation);
         }
     }
 }

@@ -104,7 +104,7 @@ final class GuardDebts {
             putOff.add(session);
             return List.of();
         }
-        return take(session, debt -> debt.sentAs == number);
+        return take(session, debt -> debt.sentAs == number && number != GuardCarrier.UNNUMBERED);
     }
 
     /** The request that had a passed generation is never answered, so the rest of it goes again. */

@@ -72,8 +72,13 @@ public final class Presence {
 
         /** Call it as the client's request for cancel-on-disconnect is read, and then {@link #update}. */
         void onRequest() {
+            asked = knownOnArrival();
+        }
+
+        /** By shard, what this gateway knew when the message that is being read reached its host. */
+        List<EraPosition> knownOnArrival() {
             long sinceNs = Math.min(caller.inputSinceNs, clock.unreadSinceNs(loop.nanoTime()));
-            asked = Arrays.stream(shards)
+            return Arrays.stream(shards)
                     .map(shard -> shard.replicas.known.at(sinceNs))
                     .toList();
         }

@@ -5,7 +5,6 @@ import halyard.gateway.session.GuardDebts.Debt;
 import halyard.gateway.uplink.ReplicaLink;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
-import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.PresenceEntry.Kind;
 import java.util.ArrayList;
@@ -172,11 +171,7 @@ final class ShardLease {
             tellPresence(primary);
         }
         if (primary != null && isRaised && debts.hasUnsent()) {
-            List<GuardRequest> requests = debts.takeUnsent(shard.replicas.known);
-            for (int next = 0; next < requests.size(); next += GuardRequest.MAX_IN_A_MESSAGE) {
-                int end = Math.min(requests.size(), next + GuardRequest.MAX_IN_A_MESSAGE);
-                primary.requests.askGuards(requests.subList(next, end));
-            }
+            primary.requests.askGuards(debts.takeUnsent(shard.replicas.known), true);
         }
         departures.dropExpired(nowNs);
     }

@@ -11,6 +11,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.EraPosition;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,9 @@ public final class Tenure {
             return;
         }
         claim = itsClaim;
+        sender.onLogon(presence.knownOnArrival().stream()
+                .mapToLong(EraPosition::position)
+                .toArray());
         enter(
                 switch (claim) {
                     case SHARES -> State.SHARING;

@@ -46,11 +46,6 @@ public final class KnownHistory {
         return new EraPosition((int) (place >>> POSITION_BITS), positionOf(place));
     }
 
-    /** The same without its era, and without garbage. */
-    public long positionAt(long sinceNs) {
-        return positionOf(placeAt(sinceNs));
-    }
-
     /** The position must be final. */
     public void hear(int era, long position) {
         hear((long) era << POSITION_BITS | positionOf(position));

@@ -5,6 +5,7 @@ import halyard.orders.ClientId;
 import halyard.orders.DirectoryMark;
 import halyard.orders.EncodedLists;
 import halyard.orders.FirmRequest;
+import halyard.orders.GuardDecision;
 import halyard.orders.MarketControl.PullQuotes;
 import halyard.orders.MassCancel;
 import halyard.orders.Site;
@@ -226,14 +227,18 @@ public final class ReplicaRequests extends LinkRequests {
                 .limit());
     }
 
-    public void askGuards(List<GuardRequest> requests) {
+    /** {@code areOwn} unless they are of other gateways' connections. */
+    public void askGuards(List<GuardRequest> requests, boolean areOwn) {
         tellHeeded();
-        byte[] bytes = EncodedLists.encode(requests, GuardRequest::write);
-        commit(new AskGuardsEncoder()
-                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
-                .core(core.dialer)
-                .putRequests(bytes, 0, bytes.length)
-                .limit());
+        for (int next = 0; next < requests.size(); next += GuardRequest.MAX_IN_A_MESSAGE) {
+            int end = Math.min(requests.size(), next + GuardRequest.MAX_IN_A_MESSAGE);
+            byte[] bytes = EncodedLists.encode(requests.subList(next, end), GuardRequest::write);
+            commit(new AskGuardsEncoder()
+                    .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
+                    .core(areOwn ? core.dialer : GuardDecision.NO_CORE)
+                    .putRequests(bytes, 0, bytes.length)
+                    .limit());
+        }
     }
 
     public void askRanks(long request, List<Ranking> least) {

@@ -1,0 +1,90 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Sharding;
+import halyard.orders.Site;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway dies when only shard 0 has a holder's request for cancel-on-disconnect. */
+final class CarriedGuardTest extends PlainScenario {
+    private static final int ON_SHARD_1 = IntStream.rangeClosed(1, SimulatedVenue.INSTRUMENTS)
+            .filter(instrument -> Sharding.shardOf(instrument, 2) == 1)
+            .findFirst()
+            .orElseThrow();
+
+    @Override
+    int shardCount() {
+        return 2;
+    }
+
+    @Test
+    void theOtherShardCancelsToo() {
+        PlainClient watcher = share(Site.SOUTH);
+        orderOnShard1(logOn(Site.NORTH), "old").close();
+
+        askWhileShard1IsDownAndDie();
+        run(9000);
+
+        assertThat(watcher.heard).containsExactly("old RESTED", "old DISCONNECT");
+        List<Long> positions = positions();
+        run(9000);
+        assertThat(positions()).as("once it is paid").isEqualTo(positions);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNothingThatALaterConnectionHasSent(boolean shares) {
+        PlainClient later = shares ? share(Site.NORTH) : null;
+        PlainClient watcher = share(Site.SOUTH);
+        askWhileShard1IsDownAndDie();
+        venue.await(
+                "shard 1", 5 * SimulatedVenue.SECOND, () -> venue.primaryOf(1).isPresent());
+        run(200);
+
+        orderOnShard1(later != null ? later : logOn(Site.NORTH), "new");
+        run(9000);
+
+        assertThat(watcher.heard).containsExactly("new RESTED");
+    }
+
+    @Test
+    void nothingIsCarriedWhileItsGatewayReachesBoth() {
+        logOn(Site.WEST).cancelOnDisconnect(500);
+        run(500);
+        List<Long> positions = positions();
+
+        run(9000);
+
+        assertThat(positions()).isEqualTo(positions);
+    }
+
+    private void askWhileShard1IsDownAndDie() {
+        PlainClient asker = logOn(Site.WEST);
+        List<SimulatedReplica> shard1 =
+                venue.replicas.stream().filter(replica -> replica.shard == 1).toList();
+        shard1.forEach(SimulatedReplica::kill);
+        run(100);
+        asker.cancelOnDisconnect(500);
+        run(200);
+        venue.gateway(Site.WEST).loop().kill();
+        shard1.forEach(SimulatedReplica::startIfDown);
+    }
+
+    private static PlainClient orderOnShard1(PlainClient client, String id) {
+        client.instrument = ON_SHARD_1;
+        client.buy(id);
+        client.awaitAnswer(id);
+        return client;
+    }
+
+    private List<Long> positions() {
+        return IntStream.range(0, 2)
+                .mapToObj(shard -> venue.replica(Site.NORTH, shard).replica().position())
+                .toList();
+    }
+}
