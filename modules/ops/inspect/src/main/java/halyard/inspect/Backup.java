@@ -143,6 +143,11 @@ public final class Backup {
         report.verified().trimIndexOf(copy, copy);
         // Only final events reach a history, and the verifier has held this one against the journal.
         if (copy.ask(StoredHistory::end) >= end.historyOffset()) {
+            if (report.end().position() != end.position()) {
+                // A longer block has taken the place of the journal's end, so the copy has only a part of it.
+                throw original.damage("the journal and the history disagree from position "
+                        + (report.end().position() + 1));
+            }
             StoredJournal.markCopyFinal(to.folder("journal"), original.owner(), end.anchor());
         }
 

@@ -54,8 +54,25 @@ class BackupTest {
         List<Action> flow = Flow.random(6, 11);
         var shard = new TradingShard(root).trade(flow.subList(0, 10));
         shard.strandInNorth(flow.get(10));
-        var backup =
-                new FutureTask<>(() -> Backup.make(List.of(shard.replica(Site.NORTH)), null, root.resolve("backup")));
+
+        assertThat(backUpWhileTheCutEnds(shard, Site.NORTH).actions()).isEqualTo(10);
+    }
+
+    @Test
+    void norIsOneThatALongerBlockReplacesSavedAsFinal() throws Exception {
+        List<Action> flow = Flow.random(6, 11);
+        var shard = new TradingShard(root).trade(flow.subList(0, 10)).rest();
+        shard.strandAStartInSouth(flow.get(10));
+
+        backUpWhileTheCutEnds(shard, Site.SOUTH);
+        restore(Site.SOUTH);
+
+        var restarted = new TradingShard(root).trade(List.of()).rest();
+        assertThat(Verifier.verify(restarted.replica(Site.SOUTH)).actions()).isEqualTo(11);
+    }
+
+    private Verifier.Report backUpWhileTheCutEnds(TradingShard shard, Site site) throws Exception {
+        var backup = new FutureTask<>(() -> Backup.make(List.of(shard.replica(site)), null, root.resolve("backup")));
         var thread = new Thread(backup);
         thread.start();
 
@@ -65,8 +82,7 @@ class BackupTest {
         }
         shard.world.network().heal();
         shard.rest();
-
-        assertThat(backup.get().get(0).actions()).isEqualTo(10);
+        return backup.get().get(0);
     }
 
     @Test

@@ -172,6 +172,20 @@ final class TradingShard implements LinkHandler {
         world.runFor(1000 * MS);
     }
 
+    /** Cuts South off, with the start of an epoch on its disk where the others get North's action. */
+    void strandAStartInSouth(Action action) {
+        // A prompt takeover would write its start only once West has it.
+        world.network().cut(Site.SOUTH.ordinal(), Site.WEST.ordinal());
+        strandInNorth(action);
+        rest();
+        world.network().heal();
+        world.network().isolate(Site.NORTH.ordinal());
+        await(() -> replicas.get(1).phase() == Phase.PRIMARY);
+        world.network().heal();
+        world.network().isolate(Site.SOUTH.ordinal());
+        rest();
+    }
+
     /** As an operator would. */
     TradingShard change(Control setting) {
         trade(List.of());
