@@ -128,7 +128,10 @@ public final class ControlExport {
     /** Shard 0 decides the directory, and the others only copy it. */
     private boolean isOperators(Setting setting, boolean signed, int shard) {
         if (setting instanceof DirectoryChange change) {
-            return defined.add(change) && signed && shard == 0;
+            // No operator signs what a gateway brings back from another shard after a cut.
+            boolean isBroughtBack =
+                    defined.directory().isInForce() && !(change.edit() instanceof DirectoryChange.Complete);
+            return defined.add(change) && (signed || isBroughtBack) && shard == 0;
         }
         if (setting instanceof Setting.Definition
                 && !(setting instanceof Revocation || setting instanceof Reopening || setting instanceof LevelRaise)) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.Directory;
+import halyard.orders.DirectoryChange;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
@@ -66,6 +68,23 @@ class ControlsTest {
         new ControlExport(TradingShard.names(replica), rows, note -> {}).write(replica, 0, Long.MAX_VALUE);
 
         assertThat(rows.toString()).hasLineCount(1 + halts.size()).doesNotContain(",other,");
+    }
+
+    @Test
+    void aChangeToTheDirectoryThatAGatewayBringsBackHasARowWithNoOperator() throws IOException {
+        var directory = new Directory();
+        directory.append(new DirectoryChange.Listed(TradingShard.GOLD.toListing(), 0, false));
+        directory.append(new DirectoryChange.Complete(0));
+        var shard = new TradingShard(root).define(directory.changesAfter(0).toArray(Setting[]::new));
+        directory.append(new DirectoryChange.Listed(new Setting.Listing(3, "ZINC", "0.5", "0.1"), 0, false));
+        directory.append(new DirectoryChange.Complete(1));
+        Replica replica =
+                shard.define(directory.changesAfter(2).toArray(Setting[]::new)).replica(Site.SOUTH);
+
+        var rows = new StringWriter();
+        new ControlExport(TradingShard.names(replica), rows, note -> {}).write(replica, 0, Long.MAX_VALUE);
+
+        assertThat(rows.toString()).contains("Z,,listed,ZINC,").hasLineCount(2);
     }
 
     @Test
