@@ -43,7 +43,9 @@ The gap between an epoch's start and the entry before it counts as no time, sinc
 Statuses between replicas carry the agreed time, so one that restarts takes its peer's. It follows that only forwards, apart from a large step that lasts: each status loses its trip, and two replicas that followed each other would sink by 35 ms a time.
 Of three clocks that all differ, the middle one counts.
 
-With two that differ and no memory of an agreement, stamps take the earlier. An order whose date lies between the two may then neither trade nor expire.
+Each replica's witness keeps the agreed time across a restart. Two that have both restarted go on with it if their witnesses agree, and one of their clocks does too.
+
+With two that differ and no such memory, stamps take the earlier. An order whose date lies between the two may then neither trade nor expire.
 At first they also took no less than the books had reached. That was one more guess, and it [expired orders early](bugs/corrected-stamp-seconds-fast-clock.md).
 
 The first design had the whole shard take only cancels. But any client could then stop the shard, with one order dated between the clocks. So such an order is rejected, and only a book that holds one is barred. Its call doesn't uncross either, unless an operator forces it.

@@ -115,6 +115,7 @@
     <field name="sentNsHeard" id="171" type="int64" sinceVersion="9" description="That of the receiver's last status on this link, or 0."/>
     <field name="getsBacklog" id="172" type="Bool" sinceVersion="9" description="Bytes keep coming by the link, and the receiver's statuses wait behind them."/>
     <field name="getsParcels" id="173" type="Bool" sinceVersion="9" description="Bytes keep coming by the lanes."/>
+    <field name="witnessedMicros" id="190" type="int64" sinceVersion="9" description="The agreed time that its witness kept from before this start, run on to now, or 0."/>
   </sbe:message>
   <sbe:message name="Advance" id="5" description="The last Status on this link still holds, but for these of its fields.">
     <field name="journalEnd" id="1" type="int64"/>

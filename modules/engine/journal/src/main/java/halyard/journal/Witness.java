@@ -36,8 +36,10 @@ public final class Witness {
     private static final int PLEDGE_AT = TENANCIES_AT + Long.BYTES;
     private static final int KEEPER_AT = PLEDGE_AT + Long.BYTES;
 
+    private static final int AGREED_OFFSET_AT = KEEPER_AT + Long.BYTES;
+
     /** A later release may use the bytes from here. Each start clears them, so that none outlasts a run that didn't keep it. */
-    private static final int SPARE_AT = KEEPER_AT + Long.BYTES;
+    private static final int SPARE_AT = AGREED_OFFSET_AT + Long.BYTES;
 
     /** Names the replica, whichever folder it runs on. */
     private static final int OWNER_AT = Disk.MACHINE_MEMORY_SIZE - Long.BYTES;
@@ -88,6 +90,15 @@ public final class Witness {
         memory.putLongOrdered(KEEPER_AT, 0);
         memory.putLongOrdered(PLEDGE_AT, pledge);
         memory.putLongOrdered(KEEPER_AT, keeper);
+    }
+
+    /** The time of day that the replica last knew to be agreed, less the machine's monotonic clock, or 0. */
+    public long agreedOffsetMicros() {
+        return memory.getLong(AGREED_OFFSET_AT);
+    }
+
+    public void noteAgreedOffset(long micros) {
+        memory.putLongOrdered(AGREED_OFFSET_AT, micros);
     }
 
     /** Makes the next start begin a new life, unless this process first recovers. */

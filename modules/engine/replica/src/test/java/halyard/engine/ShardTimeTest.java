@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.OrderTerms;
@@ -14,6 +15,7 @@ import halyard.orders.Site;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,10 +108,57 @@ class ShardTimeTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"WEST, -600", "SOUTH, -600", "WEST, 600", "SOUTH, 600"})
+    void norDoesOneAfterTheOnlyTwoReplicasHaveBothRestarted(Site wrong, int errorSeconds) {
+        rest("due", 30);
+        rest("not-due", 300);
+        stopForAMinuteAndLoseNorth(wrong, errorSeconds);
+        ShardLink link = shard.connect(primary());
+        link.follow();
+
+        link.submit(TestShard.order(2, "taker", Side.SELL, 1, 100));
+        link.idle(1);
+
+        assertThat(toldErrorMicros()).isBetween(-SECOND_MICROS, SECOND_MICROS);
+        assertThat(link.matched).contains("taker");
+        assertThat(openOrders()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("corrected-stamp-seconds-fast-clock")
+    void norDoesASlowOneIfNoWitnessFits() {
+        stopWithATimeThatNoClockKeeps();
+        stopForAMinuteAndLoseNorth(Site.WEST, -600);
+
+        assertThat(toldErrorMicros()).isBetween(-SECOND_MICROS, SECOND_MICROS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NORTH", "SOUTH"})
+    void aReplicaThatMissedACorrectionDoesNotSecondItsOwnClock(Site missesCorrection) {
+        stampAhead(2 * HOUR_MICROS);
+        shard.loops.get(missesCorrection.ordinal()).kill();
+        jump(
+                -2 * HOUR_MICROS,
+                EnumSet.complementOf(EnumSet.of(missesCorrection)).toArray(Site[]::new));
+        runSeconds(5);
+        ShardLink link = shard.connect(primary());
+        link.follow();
+        link.submit(dated("dated", 1800));
+        shard.await(() -> link.matched.contains("dated"));
+
+        shard.kill();
+        startOnly(Site.NORTH, Site.SOUTH);
+
+        assertThat(openOrders()).hasSize(2);
+    }
+
+    @ParameterizedTest
     @CsvSource({"WEST, -600, 30", "SOUTH, -600, 30", "WEST, 600, 300", "SOUTH, 600, 300"})
     void anOrderWhoseDateLiesBetweenTheOnlyTwoClocksNeitherTradesNorExpires(
             Site wrong, int errorSeconds, int lifeSeconds) {
         rest("dated", lifeSeconds);
+        stopWithATimeThatNoClockKeeps();
         stopForAMinuteAndLoseNorth(wrong, errorSeconds);
         ShardLink link = shard.connect(primary());
         link.follow();
@@ -248,7 +297,13 @@ class ShardTimeTest {
         assertThat(link.stamps.values()).allMatch(micros -> micros <= deadlineMicros);
     }
 
-    /** No running replica then remembers an agreed time. */
+    private void stopWithATimeThatNoClockKeeps() {
+        jump(SECOND_MICROS, Site.values());
+        runSeconds(1);
+        shard.kill();
+        jump(-SECOND_MICROS, Site.values());
+    }
+
     private void stopForAMinuteAndLoseNorth(Site wrong, int errorSeconds) {
         runSeconds(1);
         shard.kill();

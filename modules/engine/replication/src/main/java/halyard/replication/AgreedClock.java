@@ -1,11 +1,12 @@
 package halyard.replication;
 
+import halyard.journal.Witness;
 import halyard.runtime.Loop;
 
 /**
  * The time of day as two sites have it, so that one machine's wrong clock changes nothing. While no two agree, it runs on
- * from when they last did, here or at a peer. If no running replica remembers that, it is the earlier of the two clocks
- * that it hears, and the later is {@linkplain #doubtMicros as likely}. It waits for nobody.
+ * from when they last did, here or at a peer. If the only two replicas have both restarted, their witnesses can say which
+ * clock has kept that time. Failing that it is the earlier of the two, and the later is {@linkplain #doubtMicros as likely}. It waits for nobody.
  */
 public final class AgreedClock {
 
@@ -21,7 +22,7 @@ public final class AgreedClock {
     private enum Basis {
         OWN_CLOCK,
         TWO_THAT_DIFFER,
-        /** A peer's agreed time, or the middle one of three clocks. */
+        /** A peer's agreed time, the middle one of three clocks, or the clock that two witnesses bear out. */
         SECOND_HAND,
         TWO_THAT_AGREE
     }
@@ -29,6 +30,9 @@ public final class AgreedClock {
     private final Loop loop;
     private final Peer first;
     private final Peer second;
+    private final Witness witness;
+    /** What the witness had at this start, or 0. */
+    private final long witnessedOffset;
 
     /** The time of day less the monotonic clock, as is every offset here. */
     private volatile long offsetMicros;
@@ -37,8 +41,10 @@ public final class AgreedClock {
     private Basis basis = Basis.OWN_CLOCK;
     private long behindSinceNs = Long.MAX_VALUE;
 
-    AgreedClock(Loop loop, Peer[] peers) {
+    AgreedClock(Loop loop, Peer[] peers, Witness witness) {
         this.loop = loop;
+        this.witness = witness;
+        witnessedOffset = witness.agreedOffsetMicros();
         first = peers[0];
         second = peers[1];
         offsetMicros = ownOffset();
@@ -62,6 +68,11 @@ public final class AgreedClock {
     /** What a peer that has restarted may take, or 0. */
     long agreedMicros() {
         return basis.compareTo(Basis.SECOND_HAND) < 0 ? 0 : microsAt(loop.nanoTime());
+    }
+
+    /** The agreed time from before this start, run on to now, or 0. */
+    long witnessedMicros() {
+        return witnessedOffset == 0 ? 0 : witnessedOffset + loop.nanoTime() / 1000;
     }
 
     void compare(long nowNs) {
@@ -89,6 +100,8 @@ public final class AgreedClock {
             long earlier = Math.min(first.clockOffsetMicros(), second.clockOffsetMicros());
             long later = Math.max(first.clockOffsetMicros(), second.clockOffsetMicros());
             follow(Basis.SECOND_HAND, between(earlier, own, later), wasBehindSinceNs, nowNs);
+        } else if (sharesWitnessedTime(first, own) || sharesWitnessedTime(second, own)) {
+            follow(Basis.SECOND_HAND, witnessedOffset, wasBehindSinceNs, nowNs);
         } else if (first.tellsTime() || second.tellsTime()) {
             // An order that expires too soon can't be brought back. No stamp settles it: its clocks may have been fast.
             long other = (first.tellsTime() ? first : second).clockOffsetMicros();
@@ -98,6 +111,14 @@ public final class AgreedClock {
         } else if (basis == Basis.OWN_CLOCK) {
             offsetMicros = own;
         }
+    }
+
+    /** One witness won't do: its replica may have missed a correction. Both may have, and then neither clock fits. */
+    private boolean sharesWitnessedTime(Peer peer, long own) {
+        return witnessedOffset != 0
+                && peer.tellsWitnessedTime()
+                && areClose(peer.witnessedOffsetMicros(), witnessedOffset)
+                && (areClose(own, witnessedOffset) || agrees(peer, witnessedOffset));
     }
 
     private void follow(Basis found, long foundOffset, long wasBehindSinceNs, long nowNs) {
@@ -114,6 +135,7 @@ public final class AgreedClock {
         basis = found;
         if (found != Basis.TWO_THAT_DIFFER) {
             doubtMicros = 0;
+            witness.noteAgreedOffset(offsetMicros);
         }
     }
 
@@ -130,7 +152,11 @@ public final class AgreedClock {
     }
 
     private static boolean agrees(Peer peer, long offset) {
-        return peer.tellsTime() && Math.abs(peer.clockOffsetMicros() - offset) <= AGREE_MICROS;
+        return peer.tellsTime() && areClose(peer.clockOffsetMicros(), offset);
+    }
+
+    private static boolean areClose(long offset, long other) {
+        return Math.abs(offset - other) <= AGREE_MICROS;
     }
 
     private static boolean wasSetBackTo(Peer peer, long offset, long nowNs) {

@@ -150,6 +150,14 @@ final class Peer {
         return said.agreedMicros() - saidNs / 1000;
     }
 
+    boolean tellsWitnessedTime() {
+        return said.witnessedMicros() > 0;
+    }
+
+    long witnessedOffsetMicros() {
+        return said.witnessedMicros() - saidNs / 1000;
+    }
+
     /** This replica's latest run on its disk. */
     int runStored() {
         return said.runStored();

@@ -80,7 +80,7 @@ public final class Replication {
                 journal,
                 tenancies,
                 timeouts,
-                new AgreedClock(loop, peers));
+                new AgreedClock(loop, peers, journal.witness()));
         intake = new Intake(self);
         steadiness = new Steadiness(self, peers, intake, timeouts);
         keepers = new KeeperLinks(venue.id(), shard, loop, timeouts);

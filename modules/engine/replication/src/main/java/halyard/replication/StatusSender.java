@@ -205,7 +205,9 @@ final class StatusSender {
         hasSpoken = true;
         long latelyNs = nowNs - timeouts.takeoverNs();
         peer.transit.describe(rest.sentNs(nowNs), peer.parcelNs > latelyNs, latelyNs);
-        rest.wallMicros(self.clock.ownMicros()).agreedMicros(self.clock.agreedMicros());
+        rest.wallMicros(self.clock.ownMicros())
+                .agreedMicros(self.clock.agreedMicros())
+                .witnessedMicros(self.clock.witnessedMicros());
         link.claim(LENGTH).putBytes(0, whole, 0, LENGTH);
         link.commit(LENGTH);
     }

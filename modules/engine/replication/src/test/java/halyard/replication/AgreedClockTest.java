@@ -25,7 +25,10 @@ class AgreedClockTest {
     private final FakeLoop north = world.newLoop("north", 0);
     private final Peer south = new Peer(Site.SOUTH, Geography.DEFAULT);
     private final Peer west = new Peer(Site.WEST, Geography.DEFAULT);
-    private final AgreedClock clock = new AgreedClock(north, new Peer[] {south, west});
+    private final AgreedClock clock = new AgreedClock(
+            north,
+            new Peer[] {south, west},
+            Standings.empty(world, north, Site.NORTH).journal.witness());
 
     @Test
     void aStatusThatWasHeldUpDoesNotSecondASlowClock() {

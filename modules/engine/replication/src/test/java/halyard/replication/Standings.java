@@ -41,7 +41,14 @@ final class Standings {
         Peer[] peers = {
             new Peer(geography.nearestTo(site), geography), new Peer(geography.furthestFrom(site), geography)
         };
-        return new Standing(site, geography.isFar(site), 1, journal, tenancies, TIMEOUTS, new AgreedClock(loop, peers));
+        return new Standing(
+                site,
+                geography.isFar(site),
+                1,
+                journal,
+                tenancies,
+                TIMEOUTS,
+                new AgreedClock(loop, peers, journal.witness()));
     }
 
     static void appendStartRecord(Journal journal, int epoch) {
