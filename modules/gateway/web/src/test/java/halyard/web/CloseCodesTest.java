@@ -45,6 +45,24 @@ class CloseCodesTest extends VenueTest {
     }
 
     @Test
+    void anOrderJustAheadOfOneIsInDoubtAndItsResendHasItsOneOutcome() throws IOException {
+        String order =
+                "{'type':'new','account':101,'instrument':'I3','client_id':'ahead','side':'buy','quantity':5,'price':1}";
+        String logon = "{'type':'logon','key':'key-1','session':7}";
+        try (var socket = new RawSocket(north.address())) {
+            socket.upgrade().frame(logon).readThrough("logon_accepted");
+            String rest = socket.write(RawSocket.framed(order) + bytes("81ff 0000000000010001 00000000"))
+                    .rest();
+            assertThat(rest).contains("malformed").doesNotContain("\"reject\"", "\"invalid\"");
+        }
+
+        try (var socket = new RawSocket(north.address())) {
+            socket.upgrade().frame(logon).readThrough("logon_accepted");
+            assertThat(socket.frame(order).readThrough("rested")).contains("ahead");
+        }
+    }
+
+    @Test
     void aCharacterMaySpanFragmentsAndAnEmptyCloseIsEchoed() throws IOException {
         try (RawSocket socket = logOn()) {
             socket.write(bytes("0181 00000000 e2 8082 00000000 82ac")).readThrough("not JSON");

@@ -117,6 +117,20 @@ class BurstTest implements Viewer.Output {
     }
 
     @Test
+    void itsNextMessageShowsTheGapThoughNothingMoreTrades() {
+        var stalled = new Reader(1);
+        trade(20_000);
+        stalled.read(0);
+        trade((int) hub.trades.limits.freshTrades() + 1000);
+        stalled.read(0);
+        assertThat(stalled.lastMessage).contains("\"sequence\":\"0\"");
+
+        stalled.read(Integer.MAX_VALUE);
+
+        assertThat(stalled.lastMessage).contains("\"first_sequence\":\"3\"");
+    }
+
+    @Test
     void onlySoManyViewersQueueWhatWasHeldForThem() {
         int lacking = (int) hub.trades.limits.freshTrades() / 2;
         trade(1);
@@ -261,6 +275,7 @@ class BurstTest implements Viewer.Output {
     /** A viewer of the first instruments' trades, whose connection takes only what it reads. */
     private final class Reader implements Viewer.Output {
         final List<String> heard = new ArrayList<>();
+        String lastMessage = "";
         private final Viewer viewer;
         private int backlog;
         private long tick;
@@ -281,7 +296,8 @@ class BurstTest implements Viewer.Output {
         @Override
         public void send(byte[] json) {
             backlog += json.length;
-            TRADE_ID.matcher(new String(json, UTF_8)).results().forEach(id -> heard.add(id.group(1)));
+            lastMessage = new String(json, UTF_8);
+            TRADE_ID.matcher(lastMessage).results().forEach(id -> heard.add(id.group(1)));
         }
 
         @Override
