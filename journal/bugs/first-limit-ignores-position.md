@@ -32,6 +32,9 @@ Until the operator does that, such a firm's own first limit is refused. An answe
 - **Have the primary recount after a refusal.** The first request would still be refused, and any such firm could set off a read of the whole day.
 - **Count every firm without a bound.** A venue that ends no day would keep a row for every pair that has ever traded.
 
+A limit that holds at once needs the position, which is either kept or read from the day's history. Neither has a bound. Only rows that spill to disk would give both a bounded memory and a prompt answer, and matching reads no disk.
+So this is a limit of the design, and no proof. The refusal is true, and nothing trades past a limit that was taken. A firm avoids it by setting any limit, even `"none"`, before it trades.
+
 ## Cost
 
 Each side of a trade updates a row; not measured. Up to 68 MB of each shard's pages, and those rows in each checkpoint. `--finish` reads the history since the last end of a day, or all of it, and journals an entry for each position. So does `risk limit` for a firm that has passed its share; for any other it journals one more entry.

@@ -18,7 +18,10 @@ An empty file, the stamp, ties a folder to the file system. The state names its 
 
 The inode alone would not do, since ext4 gives a deleted file's to the next. We use it only where births aren't kept. The change time would call a `chown` a copy. Java 17's creation time may be that of the last write, so we ask Linux.
 
-**A snapshot of the device from the last run can't be caught after a reboot.** Take two runs. In one, North and South ack an order while West is cut off; then North is rolled back to a snapshot, and South is emptied. In the other, North loses power at the moment of the snapshot, no order comes, and South is emptied. Every bit that the three can read is the same in both. So halting in the first means halting after any power cut beside one empty disk, which the shard is promised to survive.
+**A snapshot of the device from the last run can't be caught after a reboot.** Take two runs. In one, North and South ack an order while West is cut off; then North is rolled back to a snapshot, and South is emptied. In the other, North loses power at the moment of the snapshot, no order comes, and South is emptied. Every bit that the three replicas hold is the same in both. So halting in the first means halting after any power cut beside one empty disk, which the shard is promised to survive.
+
+That proof holds only if nothing else remembers the ack. The gateway that passed it on does while it runs, and so does the client. A replica asks neither, and waiting for them would halt the shard whenever North's gateways had lost power with it.
+Asking without waiting would catch some such rollbacks, and was not built.
 
 ## Cost
 

@@ -23,6 +23,8 @@ Four things now vouch for a write, and a journal that ends before any of them is
 
 What is left is a journal's last write, damaged when the power failed within about 0.1 s of it. The disk then looks exactly as if the write had been torn. Telling them apart takes a second sync before every ack. Calling every torn write a loss would halt shards after an ordinary power cut.
 
+So this is a choice, and no proof: the second sync would end it, and would double each ack's wait for the disks. That was not measured. The damage alone loses nothing, since the ack's other copy comes back from a peer. That copy's disk must fail too.
+
 The earlier note exposed a weakness: an idle replica knew its disk's pace only from the last write, and so outbid a candidate whose disk was no slower. It now measures its own when it sees a slow candidate.
 
 ## Cost

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
 import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -36,6 +37,15 @@ final class TakeoverTest extends Scenario {
 
         assertThat(ack(venue.newClient(Site.WEST, 9, Cursors.NONE), order).position())
                 .isEqualTo(position);
+    }
+
+    @Test
+    @KnownBug("epochs-run-into-next-era")
+    void anElectionBeginsNoEra() {
+        journal(south).state().promise(Era.firstEpochAfter(0) - 1);
+        world.runFor(3 * SECOND);
+
+        assertThat(Era.of(west.replica().epoch())).isZero();
     }
 
     private static final String SEGMENT = "segment-000000000000";
