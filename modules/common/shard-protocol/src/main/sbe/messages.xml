@@ -293,6 +293,7 @@
     <field name="state" id="3" type="uint8" description="The ordinal of OrderStatus"/>
     <field name="orderId" id="4" type="int64"/>
     <field name="filledQuantity" id="5" type="int64"/>
+    <field name="mayBeUnindexed" id="7" type="Bool" sinceVersion="9" description="The order may have ended untraded before level 7, so that its latest ID and its expiry are left out."/>
     <data name="openOrder" id="6" type="Bytes" description="OpenOrder.write if the order is open, and else TradedValue.write, which may be left out if it is 0"/>
   </sbe:message>
   <sbe:message name="ViewStart" id="27">

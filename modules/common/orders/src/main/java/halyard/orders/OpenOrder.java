@@ -36,6 +36,9 @@ public final class OpenOrder {
     /** Likewise only of an ending. */
     public boolean hasExpired;
 
+    /** Likewise. If so, only the order's own events tell its latest ID, and whether it expired. */
+    public boolean mayBeUnindexed;
+
     public final Trail trail = new Trail();
 
     /** They exist if it has terms. */

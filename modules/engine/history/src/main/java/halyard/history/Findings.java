@@ -88,6 +88,7 @@ final class Findings {
                 actionPlace = place;
                 if (action.kind == ActionKind.NEW && !action.isQuote()) {
                     firstAck.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity, result.value);
+                    firstAck.mayBeUnindexed = event.predatesLevel7 && result.openQuantity > 0;
                     describeByStep(event, firstAck);
                 } else {
                     firstAck.set(action.isQuote() ? OrderStatus.QUOTE : OrderStatus.UNKNOWN);

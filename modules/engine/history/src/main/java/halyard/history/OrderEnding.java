@@ -27,6 +27,9 @@ public final class OrderEnding {
     /** Its status is then {@link OrderStatus#CANCELLED}. */
     public boolean hasExpired;
 
+    /** It rested before level 7, and the index has no end of it. So only its own events tell its last ID, and whether it expired. */
+    public boolean mayBeUnindexed;
+
     /** For an ID that made no order. */
     void set(OrderStatus status) {
         set(status, 0, 0, value);
@@ -37,6 +40,7 @@ public final class OrderEnding {
         this.value.set(value);
         latestId.clear();
         hasExpired = false;
+        mayBeUnindexed = false;
         this.status = status;
         this.orderId = orderId;
         this.filledQuantity = filledQuantity;
@@ -52,6 +56,7 @@ public final class OrderEnding {
         set(other.status, other.orderId, other.filledQuantity, other.value);
         latestId.set(other.latestId);
         hasExpired = other.hasExpired;
+        mayBeUnindexed = other.mayBeUnindexed;
         describe(other.price, other.cancelledQuantity);
     }
 }

@@ -19,6 +19,7 @@ final class PlaceReader {
         int start = Place.startInBlock(place);
         int length = EventBlock.length(source.buffer(), block) - start;
         events.wrapEvents(source.buffer(), block + start, length, 0).next();
+        events.predatesLevel7 = !EventBlock.indexesUntradedEndings(source.buffer(), block);
         return events;
     }
 

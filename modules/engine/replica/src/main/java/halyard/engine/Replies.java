@@ -328,6 +328,7 @@ public final class Replies {
             ending.latestId.write(out);
         }
         link.commit(orderState(request, position, ending.status, ending.orderId, ending.filledQuantity)
+                .mayBeUnindexed(ending.mayBeUnindexed ? Bool.YES : Bool.NO)
                 .putOpenOrder(bytes, 0, out.offset())
                 .limit());
     }
@@ -522,7 +523,8 @@ public final class Replies {
                 .position(position)
                 .state((short) state.ordinal())
                 .orderId(orderId)
-                .filledQuantity(filled);
+                .filledQuantity(filled)
+                .mayBeUnindexed(Bool.NO);
     }
 
     private int endOfPart(StoredAction first, int from) {

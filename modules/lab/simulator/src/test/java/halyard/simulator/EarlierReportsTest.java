@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
 import halyard.events.EventKind;
+import halyard.fakeruntime.KnownBug;
 import halyard.fix.session.Logon;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -132,6 +133,38 @@ final class EarlierReportsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.FIRST, FeatureLevel.TRAILS, FeatureLevel.MARKETS, FeatureLevel.CURRENT})
+    void aRefusalAfterTheRaiseHasTheLastIdOfAnOrderThatEndedUntradedBeforeIt(int level) {
+        var day = new Day(level);
+        day.send(3, buy(1, "amended", 10, 70), buy(1, "plain", 10, 70));
+        day.send(3, amend(ActionKind.REPLACE, "amended", "last", 20, 71));
+        day.send(3, amend(ActionKind.CANCEL, "amended", "c1", 0, 0), amend(ActionKind.CANCEL, "plain", "c2", 0, 0));
+        day.raise();
+        day.send(1, amend(ActionKind.CANCEL, "amended", "c3", 0, 0), amend(ActionKind.CANCEL, "plain", "c4", 0, 0));
+
+        assertThat(reportsIn(day.replay("HALYARD"), "|35=9|"))
+                .containsExactly("11=c3 41=last 39=4", "11=c4 41=plain 39=4");
+    }
+
+    @Test
+    @KnownBug("ended-order-has-first-id")
+    void aStatusRequestSaysThatAnOrderExpiredBeforeTheRaise() {
+        assertThat(statusOfAnOrderThatExpiredAt(FeatureLevel.MARKETS)).contains("|39=C|");
+    }
+
+    @Test
+    void asItDoesOfOneThatExpiredLater() {
+        assertThat(statusOfAnOrderThatExpiredAt(FeatureLevel.CURRENT)).contains("|39=C|");
+    }
+
+    private static String statusOfAnOrderThatExpiredAt(int level) {
+        var day = new Day(level);
+        day.letExpire("dated");
+        day.raise();
+        return day.askStatus("dated");
+    }
+
     /** Also checks that a session and a drop copy get the same at both levels. */
     private static List<String> bustsOf(Consumer<Day> story) {
         var earlier = new Day(FeatureLevel.MARKETS);
@@ -187,6 +220,25 @@ final class EarlierReportsTest {
             command(trades().get(trade));
         }
 
+        void letExpire(String id) {
+            send(3, with(buy(1, id, 10, 70), terms -> terms.expiresMicros = nowMicros() + 1_000_000));
+            run(2000);
+        }
+
+        String askStatus(String id) {
+            var caller = new TextCaller(venue, Site.NORTH, Service.FIX);
+            run(5);
+            caller.sendFix(1, "A", "98=0|108=30|141=Y|554=" + SimulatedVenue.KEY);
+            run(1000);
+            caller.sendFix(1, "H", "11=" + id + "|1=1|55=I1|54=1");
+            run(1000);
+            return caller.heard.toString();
+        }
+
+        void raise() {
+            command(new LevelRaise(FeatureLevel.CURRENT));
+        }
+
         String replay(String target) {
             var areOld = new ArrayList<Boolean>();
             HistoryReader.read(venue, 0, event -> {
@@ -195,7 +247,7 @@ final class EarlierReportsTest {
                 }
             });
             assertThat(areOld).startsWith(level < FeatureLevel.UNTRADED_ENDINGS);
-            command(new LevelRaise(FeatureLevel.CURRENT));
+            raise();
             var caller = new TextCaller(venue, Site.NORTH, Service.FIX);
             caller.fixTarget = target;
             run(5);

@@ -9,6 +9,7 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ final class StatusQuery extends AccountQuery {
             order.clientId.set(clientId);
             order.orderId = state.orderId();
             order.filledQuantity = state.filledQuantity();
+            order.mayBeUnindexed = state.mayBeUnindexed() == Bool.YES;
             order.readEnding(openOrder);
         }
         asker.client.onOrderStatus(request, state.position(), status, order);

@@ -151,7 +151,8 @@ public final class HeldReports {
         held.query(name, AS_IT_IS, (status, state) -> {
             // An order that is older than the refusal had ended by then, and stays as it was.
             if (state.orderId != 0 && state.orderId < sequence) {
-                takeOrder(held, name, state.side, status, state, isOld && state.trail.latestId.isEmpty());
+                boolean mayLackItsId = (isOld || state.mayBeUnindexed) && state.trail.latestId.isEmpty();
+                takeOrder(held, name, state.side, status, state, mayLackItsId);
             }
         });
         return true;

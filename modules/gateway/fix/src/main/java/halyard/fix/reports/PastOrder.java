@@ -94,6 +94,10 @@ final class PastOrder {
         }
     }
 
+    boolean hasEndedUntraded() {
+        return state.openQuantity == 0 && state.filledQuantity == 0;
+    }
+
     PastOrder copy() {
         var copy = new PastOrder(state.orderId);
         copy.state.side = state.side;

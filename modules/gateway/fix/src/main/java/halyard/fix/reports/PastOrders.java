@@ -156,6 +156,10 @@ public final class PastOrders extends QuietClient {
         if (one != null) {
             one.answerUpTo(event.result.sequence);
             step.accept(one.order);
+            if (one.order.hasEndedUntraded()) {
+                one.answerUpTo(
+                        Long.MAX_VALUE); // Not even a bust can follow, and the questions' events may be years on.
+            }
         }
     }
 
