@@ -74,6 +74,7 @@ Both now follow one rule: **an amendment's ID means the order that it named, wha
 | How does that position travel? | As a negative number in the logon position's word, which a connection with a generation doesn't need. A replica of 0.5.0 finds nothing under it, so no feature level is needed. | Sharing `readPosition` was built first, and broke a client with its own tags, which needs both. |
 
 The first build kept a link whenever the root's ack was still to come. The restored audit caught that at seed 147: the order was another session's, the link had met it, and a request that named the link was called ambiguous.
+At seed 806 it caught a FIX order with an unsupported MinQty, whose corrected version passed for its resend. A flawed order's terms are no longer noted.
 
 The Python client can't compare terms for an earlier program's ID. A `new` with such an ID is taken for its resubmission, since the program has already called it an order.
 

@@ -36,9 +36,18 @@ final class Namings {
         return request.isAction() ? note(action, request.number, request.type) : null;
     }
 
-    /** For a message that is not made a request. Returns its IDs and their scope, if they were noted. */
+    /** For a flawed message that is not made a request. Returns its IDs and their scope, if they were noted. */
     @Nullable
     Action noteUnread(Message message, long number) {
+        return noteUnread(message, number, false);
+    }
+
+    /** Unlike a flawed order, one that is shed may be sent again as it is. */
+    void noteShed(Message message, long number) {
+        noteUnread(message, number, true);
+    }
+
+    private @Nullable Action noteUnread(Message message, long number, boolean isShed) {
         char type = MsgType.of(message);
         if (!Echo.amends(type) && type != MsgType.NEW_ORDER) {
             return null;
@@ -46,7 +55,7 @@ final class Namings {
         var action = new Action();
         action.kind = Echo.amends(type) ? ActionKind.CANCEL : ActionKind.NEW;
         reader.readNames(message, action);
-        if (type == MsgType.NEW_ORDER && action.instrument > ChainRoots.ANY_SCOPE) {
+        if (isShed && type == MsgType.NEW_ORDER && action.instrument > ChainRoots.ANY_SCOPE) {
             reader.readTermsIfSound(message, action);
         }
         note(action, number, type);

@@ -123,7 +123,7 @@ public final class OrderEntry extends QuietClient {
         }
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (context.loop().nanoTime() >= deadline.expiryOf(ActionKind.NEW) && mayBeShed(message)) {
-            namings.noteUnread(message, number);
+            namings.noteShed(message, number);
             refusals.prepareRetry(message, number, "it may have been too long on its way")
                     .accept(RejectCause.OVERLOAD);
             return;
