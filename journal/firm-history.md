@@ -46,7 +46,7 @@ A session's lock kept two loaders apart until a pooler [lent that session to bot
 | **Compare the cursor in each transaction.** | The loser rolls back, and waits until the cursor has stood for 2 s. In a quiet market both read, and the next commit picks one. |
 
 A dead machine can still hold the cursor's row. Behind a pooler no TCP limit frees it, but the server's limit on an idle transaction does, in 7 s. That limit doesn't run inside a `COPY`.
-So only `order_events`, which locks nothing, is copied, and before the cursor moves. The other rows go as one JSON parameter each, which also ends the temporary tables that held back freezing.
+So only `order_events`, which locks nothing, is copied, and before the cursor moves. The other rows go as JSON inside a statement of one message, which also ends the temporary tables that held back freezing.
 
 ## Checks
 

@@ -255,7 +255,8 @@ class TablesTest(unittest.TestCase):
 
     def test_what_the_loader_of_0_5_0_stored_is_kept_and_mended(self) -> None:
         lifted = order(stamp(3), "replace", "parked", party(1, 5), price=None, quantity="9", stop_price="12")
-        self.load(PLACED, MADE, lifted, trade(stamp(4), 1, "sell", buyer=party(1, 4)))
+        ahead = [order(stamp(4), "reduce", "rested", party(1, 3)), trade(stamp(5), 1, "sell", buyer=party(1, 2))]
+        self.load(PLACED, MADE, lifted, *ahead)
         sound = self.tables()
         self.database.execute("drop schema if exists sound cascade; alter schema halyard rename to sound")
         self.addCleanup(self.database.execute, "drop schema sound cascade")
@@ -264,19 +265,39 @@ class TablesTest(unittest.TestCase):
         for table in TABLES:
             self.database.execute(f"insert into {table} select * from sound.{table}".encode())
         self.database.execute("""
-            insert into loader values ('its cursor', 'Asia/Tokyo');
-            insert into voided_fills select * from fills;
-            update voided_fills set time = time - interval '1 s' where position = 4;
-            insert into fills select * from fills where position = 2;
+            insert into loader values ('firm_81_0.3.1-0.0.0', 'Asia/Tokyo');
+            alter table fills add loaded timestamptz not null default now();
+            insert into voided_fills select * from sound.fills;
+            update voided_fills set time = time - interval '1 s' where position = 5;
+            insert into fills select * from sound.fills where position = 2;
             insert into order_events select * from order_events where position = 2;
             update positions set quantity = quantity + 4;
             update daily_totals set bought = bought + 4, paid = paid + 40;
             update orders set price = 10, filled_quantity = filled_quantity + 4, open_quantity = 5""")
 
         with self.assertLogs("halyard.loader"):
-            self.assertEqual(Store(self.database, None).cursor, "its cursor")
+            self.use(Store(self.database, None))
+        self.assertEqual(self.store.cursor, at(3))
+        self.load(*ahead)
+        self.assertEqual(self.rows("select position from voided_fills"), [(5,)])
+        self.cut(4)
+        self.load(ahead[1], era=1)
+        self.database.execute("alter table fills drop loaded")
         self.assertEqual(self.tables(), sound)
-        self.assertEqual(self.rows("select position from voided_fills"), [(4,)])
+
+    def test_a_restore_brings_back_the_first_fills_that_an_earlier_cut_took(self) -> None:
+        self.start_anew(starts_late=True)
+        self.load(MADE)
+        self.cut(1)
+        self.follower.load([batch(at(7, era=1))])
+        self.cut(0, era=2)
+        self.load(trade(stamp(1), 100, "sell", buyer=party(1, 9)), MADE, era=2)
+        self.assertEqual(self.rows("select quantity from positions"), [(4,)])
+
+    def test_a_statement_is_one_message_which_the_idle_limit_covers(self) -> None:
+        ((query, text),) = self.database.execute("select current_query(), %s", [AWKWARD])
+        self.assertNotIn("$1", query)
+        self.assertEqual(text, AWKWARD)
 
     def test_rows_are_never_stored_without_their_cursor(self) -> None:
         self.database.execute("alter table loader add check (resume_from is null)")
@@ -355,6 +376,11 @@ class CommandTest(unittest.TestCase):
             database.execute(f"select pg_terminate_backend(pid) {others}".encode())
             loader.await_line("connecting to the database again")
             loader.await_line("leaving")
+
+    def test_it_waits_for_a_standby_to_be_promoted(self) -> None:
+        with postgres() as database:
+            database.execute("alter database postgres set default_transaction_read_only = on")
+            self.run_until("connecting to the database again", database, "http://127.0.0.1:1")
 
     def test_each_end_gives_a_silent_connection_up_within_ten_seconds(self) -> None:
         port = free_base_port()

@@ -21,6 +21,10 @@ from .store import Overtaken, Store
 
 _RETRY_S = 0.2
 _RECONNECT_S = 1.0
+# A standby that takes over is read-only at first.
+_PASSING = (
+    psycopg.OperationalError, psycopg.errors.IdleInTransactionSessionTimeout, psycopg.errors.ReadOnlySqlTransaction
+)
 
 
 def _run() -> None:
@@ -45,7 +49,7 @@ def _run() -> None:
                 has_connected = True
                 store = Store(database, arguments.time_zone, starts_late=bool(arguments.start))
                 _follow(Follower(store, key, tls, arguments.start, arguments.only_trades), arguments.gateways)
-        except (psycopg.OperationalError, psycopg.errors.IdleInTransactionSessionTimeout) as problem:
+        except _PASSING as problem:
             if not has_connected:
                 raise
             log.warning("connecting to the database again: %s", problem)

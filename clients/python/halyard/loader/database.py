@@ -29,7 +29,12 @@ set local search_path = halyard; set local statement_timeout = 0; set local lock
 def connect(address: str) -> Database:
     # With the encoding of a database that was made in the C locale, texts would come as bytes.
     # A prepared plan would date from when the tables were small.
-    return psycopg.connect(address, autocommit=True, client_encoding="utf8", prepare_threshold=None, **_WATCH_DATABASE)
+    database = psycopg.connect(
+        address, autocommit=True, client_encoding="utf8", prepare_threshold=None, **_WATCH_DATABASE
+    )
+    # Each statement is then one message. The server would wait for the rest of several with no time limit.
+    database.cursor_factory = psycopg.ClientCursor
+    return database
 
 
 @contextlib.contextmanager

@@ -5,7 +5,10 @@ alter table loader add starts_late boolean not null default false;
 alter table fills add primary key (shard, position, trade_id, type, side);
 
 -- A cut took these fills away, and the stream has yet to show whether they come again.
-create table doubted_fills (like fills);
+create table doubted_fills as
+select shard, position, sequence, time, day, instrument, firm_id, account, session, order_id, client_id, side,
+    type, trade_id, price, quantity, is_taker, firm
+from fills with no data;
 create index on doubted_fills (shard, position);
 create index on voided_fills (shard, position);
 
@@ -13,7 +16,6 @@ create index on voided_fills (shard, position);
 create table starts (shard int, era int, position bigint);
 
 -- Logical replication needs a way to name the rows that change.
-alter table loader replica identity full;
 alter table fills replica identity default;
 alter table doubted_fills replica identity full;
 alter table voided_fills replica identity full;

@@ -4,8 +4,9 @@ import logging
 import time
 from importlib import resources
 
+from .cursors import places_in, without_parts_of_steps
 from .database import Database, transaction
-from .tables import EVENT, UNVOID_STANDING_FILLS, take_back
+from .tables import EVENT, UNVOID_STANDING_FILLS, rows_after, take_back
 
 _LOCK_POLL_S = 0.2
 _COPIES = """
@@ -47,12 +48,15 @@ def _try_to_prepare(database: Database, time_zone: str, starts_late: bool) -> bo
 
 
 def _mend_rows_of_0_5_0(database: Database) -> None:
-    """Behind a pooler it could store rows twice, and it listed fills as void that a cut had kept."""
-    for table in ("fills", "order_events"):  # A published table needs that before a row is deleted.
+    """Behind a pooler it could store rows twice and move its cursor back. It listed fills as void that stood."""
+    for table in ("fills", "order_events", "loader"):  # A published table needs that before a row is deleted.
         database.execute(f"alter table {table} replica identity full")
     fills = _COPIES.format("shard, position, trade_id, type, side", "fills")
-    if count := take_back(database, fills, _COPIES.format(EVENT, "order_events"), {}):
-        log.warning("%s fills had been stored twice, and no longer count twice", count)
+    ((cursor,),) = database.execute("select cursor from loader")
+    ahead = rows_after(enumerate(place.position for place in (places_in(cursor) if cursor else [])))
+    database.execute("update loader set cursor = %s", [cursor and without_parts_of_steps(cursor)])
+    if count := take_back(database, f"{fills} or {ahead}", f"{_COPIES.format(EVENT, 'order_events')} or {ahead}"):
+        log.warning("%s fills had been stored twice or ahead of the cursor, and are taken back", count)
     _run(database, "schema-2.sql")
     database.execute(UNVOID_STANDING_FILLS)
 

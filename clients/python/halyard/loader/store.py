@@ -4,6 +4,7 @@ import time
 from zoneinfo import ZoneInfo
 
 from . import tables
+from .cursors import places_in
 from .database import Database, transaction
 from .rows import Json, Rows, Starts
 from .schema import log, prepare
@@ -15,13 +16,12 @@ _MOVE = """
 update loader set resume_from = %(to)s, starts_late = case when resume_from is null then %(late)s else starts_late end
 where resume_from is not distinct from %(from)s
 """
-_AFTER_A_CUT = "shard = %(shard_{0})s and position > %(position_{0})s"
-# Nothing of the firm's lies between its start and its first row.
+# Until a shard's first cut, nothing of the firm's lies between its start and its first row.
 _NOTE_START = """
 insert into starts (shard, era, position) select %(shard)s, %(era)s, least(%(read)s,
     (select min(position) - 1 from order_events where shard = %(shard)s),
     (select min(position) - 1 from fills where shard = %(shard)s))
-from loader where starts_late
+from loader where starts_late and not exists (select from starts where shard = %(shard)s)
 """
 
 
@@ -67,16 +67,15 @@ class Store:
 
     def undo(self, cuts: list[Json], cursor: str) -> None:
         """An operator has cut the history. All after a cut is void unless it comes again, and its IDs are free."""
-        values: Json = {}
-        for number, cut in enumerate(cuts):
-            values |= {f"shard_{number}": cut["shard"], f"position_{number}": int(cut["position"])}
+        for cut in cuts:
             log.warning("shard %s was cut after position %s", cut["shard"], cut["position"])
-        which = " or ".join(["false", *map(_AFTER_A_CUT.format, range(len(cuts)))])
+        which = tables.rows_after((cut["shard"], int(cut["position"])) for cut in cuts)
         with transaction(self._database):
             self._move_to(cursor)
             for cut in cuts:
-                self._database.execute(_NOTE_START, _place_in(self.cursor or "", cut["shard"]))
-            fills = tables.take_back(self._database, which, which, values)
+                place = places_in(self.cursor or "")[cut["shard"]]
+                self._database.execute(_NOTE_START, {"shard": cut["shard"], "era": place.era, "read": place.position})
+            fills = tables.take_back(self._database, which, which)
             self._database.execute(f"insert into doubted_fills ({tables.FILL}) select * from taken_fills")
         self.resume()
         log.warning("that voids %s fills, but for any that come again", fills)
@@ -88,9 +87,3 @@ class Store:
     def _move_to(self, cursor: str) -> None:
         if not self._database.execute(_MOVE, {"from": self.cursor, "to": cursor, "late": self._starts_late}).rowcount:
             raise Overtaken
-
-
-def _place_in(cursor: str, shard: int) -> Json:
-    """A cursor ends with each shard's era, position and count of events: `orders_81_0.4390.0-0.4482.1`."""
-    era, position, _ = cursor.rpartition("_")[2].split("-")[shard].split(".")
-    return {"shard": shard, "era": int(era), "read": int(position)}

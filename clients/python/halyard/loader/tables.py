@@ -1,7 +1,9 @@
 """What rows do to the tables, and how that is taken back. The caller has a transaction."""
 
+from collections.abc import Iterable
+
 from .database import Columns, Database, as_parameter
-from .rows import Json, Orders, Rows
+from .rows import Orders, Rows
 
 _HEAD = """shard int, position bigint, sequence bigint, time timestamptz, day date, instrument text,
     firm_id int, account int, session int, order_id bigint, client_id text, side text"""
@@ -100,12 +102,17 @@ def add_orders_and_fills(database: Database, rows: Rows) -> None:
         database.execute(_ADD_FILLS, as_parameter(rows.fills))
 
 
-def take_back(database: Database, which_fills: str, which_events: str, values: Json) -> int:
+def rows_after(places: Iterable[tuple[int, int]]) -> str:
+    """The condition for the rows of those shards after those positions."""
+    return " or ".join(["false", *(f"shard = {shard:d} and position > {position:d}" for shard, position in places)])
+
+
+def take_back(database: Database, which_fills: str, which_events: str) -> int:
     """Leaves all tables as if those rows had never come. Returns how many fills that moves to taken_fills."""
     database.execute(_BEGIN_TAKING_BACK)
     move = "with gone as (delete from {} where {} returning {}) insert into {} select * from gone"
-    database.execute(move.format("order_events", which_events, EVENT, "taken_events"), values)
-    count = database.execute(move.format("fills", which_fills, FILL, "taken_fills"), values).rowcount
+    database.execute(move.format("order_events", which_events, EVENT, "taken_events"))
+    count = database.execute(move.format("fills", which_fills, FILL, "taken_fills")).rowcount
     database.execute("analyze taken_fills, taken_events;" + _UNBOOK + _UNFOLD_ORDERS)
     database.execute("set local idle_in_transaction_session_timeout = '10min'")  # The fold can take long.
     orders = Orders()

@@ -61,6 +61,7 @@ class ReceiptsTest extends SharedVenue {
         var client = logOn(WEST, session, "HALYARD");
         sell(symbol);
         Received fill = client.next().has("150=F");
+        client.send("35=5"); // The receipt then covers the fill at once.
         String question = client.nextOfAnyType().has("35=1").get(112);
 
         CompletableFuture<Boolean> thaw = venue().freezeEngines();
@@ -187,11 +188,7 @@ class ReceiptsTest extends SharedVenue {
     @ParameterizedTest
     @CsvSource({"1, true, false", "2, true, false", "1, false, false", "1, false, true"})
     void aNewSeriesIsAskedForFromItsFirstMessage(int expected, boolean saysExpected, boolean resendsBeforeItAsks) {
-        RawClient yesterday = confirmAFill().client;
-        yesterday = goOn(yesterday, "|789=999");
-        yesterday.send("35=4|36=" + (yesterday.number + 1));
-        yesterday.ask("35=q|530=7|11=old-" + yesterday.session).has("35=r");
-        yesterday.logOut();
+        RawClient yesterday = tradeYesterday();
         yesterday.number = 20;
 
         try (var client = goOn(yesterday, saysExpected ? "|789=" + expected : "")) {
@@ -220,6 +217,37 @@ class ReceiptsTest extends SharedVenue {
             }
             assertThat(answered).doesNotHaveDuplicates().contains("new-1", "new-19");
         }
+    }
+
+    @Test
+    void itsFirstAnswerOverflowsNothingAndTheNextLogonAsksForAllToo() {
+        RawClient yesterday = tradeYesterday();
+        yesterday.number = 3000;
+        RawClient first = goOn(yesterday, "");
+        try (first) {
+            long asked = Long.parseLong(skipTo(first, 35, "2").get(7));
+            first.send("35=2|16=0|7=1");
+            for (first.number = asked; first.number < 3000; ) {
+                first.send("35=q|43=Y|530=7|11=new|58=" + "x".repeat(100));
+            }
+            first.number = 3002;
+            skipTo(first, 35, "4");
+            first.send("35=2|16=1|7=1");
+            skipTo(first, 35, "4");
+        }
+
+        try (var client = goOn(first, "")) {
+            skipTo(client, 35, "2").has("7=1");
+        }
+    }
+
+    /** Two connections, so that not even the last one's start is at number 1. */
+    private RawClient tradeYesterday() {
+        RawClient client = goOn(confirmAFill().client, "|789=999");
+        client.send("35=4|36=" + (client.number + 1));
+        client.ask("35=q|530=7|11=old-" + client.session).has("35=r");
+        client.logOut();
+        return client;
     }
 
     private static void resendMassCancels(RawClient client, long first) {

@@ -11,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The parser's latest record. It is read in place, because a string for each field would double the cost of a row. */
 final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
-    private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+    private static final Pattern EXPONENT = Pattern.compile("-?\\d([.,]\\d+[eE]\\+?|[eE]\\+)\\d+");
 
     /** The index of a field that is always empty. */
     static final int ABSENT = -1;
@@ -94,10 +94,10 @@ final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
         return isFloatOfAWhole(start(index), end(index));
     }
 
-    /** Whether it is like {@code 1.7996E+18}, as pandas and spreadsheets write a long number. */
+    /** Whether it is like {@code 1.7996E+18}, as pandas and spreadsheets write a long number. {@code 1e18} may be hexadecimal. */
     boolean hasExponent(int index) {
         for (int at = start(index); at < end(index); at++) {
-            if (chars[at] == '+') {
+            if (chars[at] == '+' || chars[at] == '.' || chars[at] == ',') {
                 return EXPONENT.matcher(exactText(index).strip()).matches();
             }
         }

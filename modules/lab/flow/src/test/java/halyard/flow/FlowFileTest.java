@@ -188,8 +188,10 @@ class FlowFileTest {
 
         assertThat(rewrite(HEADER + row.formatted("8", "1.799598251695683e+18") + row.formatted("2E+18", "7") + sound))
                 .isEqualTo(HEADER + sound);
+        assertThat(rewrite(HEADER + row.formatted("1.79E18", "7") + row.formatted("8", "-1.79e+18")))
+                .isEqualTo(HEADER);
         assertThat(complaints)
-                .hasSize(2)
+                .hasSize(4)
                 .allMatch(complaint -> complaint.toString().contains("exponent"));
     }
 

@@ -31,6 +31,7 @@ final class FixMarksTest extends FixScenario {
                 .forEach(loop -> loop.jumpWallClock(clockStepHours * HOUR_MICROS));
         setShardRunning(1, true);
         report("owed", 1);
+        pass(REVOCABLE_MS);
         assertThat(replaced.clientIds()).contains("owed");
 
         assertThat(replayedAt(Site.SOUTH)).contains("owed");
@@ -57,7 +58,7 @@ final class FixMarksTest extends FixScenario {
         pass(REVOCABLE_MS);
         logOn(Site.NORTH, "");
         report("owed", 0);
-        pass(10_000);
+        pass(REVOCABLE_MS);
 
         assertThat(live.isLoggedOut()).isFalse();
         assertThat(live.clientIds()).containsExactly("confirmed", "owed");

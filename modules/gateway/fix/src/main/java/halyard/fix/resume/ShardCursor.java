@@ -382,6 +382,7 @@ public final class ShardCursor {
             atLogon = atLogon.askingForAll();
             earned = Objects.requireNonNullElse(earned, atLogon).askingForAll();
             unwritten = true;
+            owesWithdrawal = true;
         }
     }
 

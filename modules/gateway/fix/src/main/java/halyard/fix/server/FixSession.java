@@ -149,6 +149,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
         if (asksForANewSeries(message)) {
             orderEntry.marks.onNewSeries();
             sequencing.askFromTheFirst();
+            stir();
         }
         boolean endsWait = awaitsResendRequest && endsWaitForResendRequest(message);
         checkSendersClock(message);
@@ -253,6 +254,9 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
             return;
         }
         boolean late = core.awakeNs() - stateNs > (state == State.LOGGING_ON ? SHARDS_LIMIT_NS : LOGOUT_LIMIT_NS);
+        if (sequencing.holdsResend() && (late || !orderEntry.marks.owesWithdrawal())) {
+            sequencing.releaseResend(core.awakeNs());
+        }
         if (state == State.LOGGING_ON && orderEntry.marks.areFound(late) && (late || !session.tenure.isRanking())) {
             acceptLogon();
         } else if (state == State.LOGGING_ON && core.awakeNs() - stateNs > Logon.LIMIT_NS) {
@@ -260,7 +264,7 @@ final class FixSession implements Sequencing.Listener, OrderEntry.Owner {
         } else if (state == State.LOGGING_OUT && (late || isSettled())) {
             connection.logOut(Objects.requireNonNullElse(dismissal, "logged out"));
         }
-        if (state != State.CLOSED && (orderEntry.release() || state != State.LOGGED_ON)) {
+        if (state != State.CLOSED && (orderEntry.release() || state != State.LOGGED_ON || sequencing.holdsResend())) {
             stir();
         }
     }

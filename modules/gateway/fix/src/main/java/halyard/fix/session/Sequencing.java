@@ -47,6 +47,10 @@ public final class Sequencing {
     // The messages from one number up to another were taken before earlier ones turned out to be wanted.
     private long takenFrom;
     private long takenBefore;
+    // A ResendRequest whose answer must wait, as its first and last message. The first is 0 until it has come.
+    private boolean holdsResend;
+    private long heldFirst;
+    private long heldLast;
     /** Of the last message that came in its turn. Any between this and {@link #expected} came early, or not at all. */
     private long lastInTurn;
     /** The client has been asked for all up to here. */
@@ -78,7 +82,10 @@ public final class Sequencing {
         progressNs = nowNs;
     }
 
-    /** Asks for the messages before the Logon that {@link #start} took for answered. */
+    /**
+     * Asks for the messages before the Logon that {@link #start} took for answered. The client's own request then waits for {@link
+     * #releaseResend}, since only that shows the next logon a new series.
+     */
     public void askFromTheFirst() {
         if (firstAsked > 1) {
             takenFrom = firstAsked;
@@ -86,7 +93,19 @@ public final class Sequencing {
             firstAsked = 1;
             expected = 1;
             lastInTurn = 0;
+            holdsResend = true;
             askForResend();
+        }
+    }
+
+    public boolean holdsResend() {
+        return holdsResend;
+    }
+
+    public void releaseResend(long nowNs) {
+        holdsResend = false;
+        if (heldFirst > 0) {
+            resend(heldFirst, heldLast, nowNs);
         }
     }
 
@@ -119,6 +138,9 @@ public final class Sequencing {
         if (inTurn) {
             lastInTurn = expected++;
             progressNs = nowNs;
+        } else if (takenFrom > 0 && number < logonNumber) {
+            askForGap(logonNumber, nowNs); // It answers the first request, and the second brings it again.
+            return false;
         } else if (held.add(new Held(number, message.frame(), arrivals.newDeadline(message)))) {
             askForGap(number, nowNs);
         } else {
@@ -209,6 +231,15 @@ public final class Sequencing {
         if (first < 1 || first > last) {
             throw new Malformed(Tag.BEGIN_SEQ_NO, Malformed.WRONG_VALUE, "must be 1 to " + last);
         }
+        if (holdsResend) {
+            heldFirst = heldFirst == 0 ? first : Math.min(heldFirst, first);
+            heldLast = Math.max(heldLast, last);
+        } else {
+            resend(first, last, nowNs);
+        }
+    }
+
+    private void resend(long first, long last, long nowNs) {
         boolean mayResend = listener.onResendRequest(first);
         resendsPaidNs = Math.max(resendsPaidNs, nowNs) + RESEND_COST_NS;
         if (resendsPaidNs - nowNs > RESEND_BURST_NS) {
