@@ -19,4 +19,6 @@ Each report costs a comparison and three stores. None of this has been timed.
 **What is left.** A withdrawal that comes later than those bounds counts if a gateway journals it, or if the engine sends it again when it resumes. It is lost if the connection breaks just then and the engine also discards it.
 Only the unbounded replay ends that, since such a message may name any report of the connection.
 
+**Tests.** A test that confirms a report and breaks its connection soon after now gets that report whatever else is wrong. A tester found two such, and they now wait out the period or log out.
+
 **A wrong guess.** The bug's page blamed the gateway's death. The gateway only stood for "the message never arrived".

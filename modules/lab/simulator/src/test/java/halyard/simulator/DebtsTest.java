@@ -344,7 +344,7 @@ final class DebtsTest extends FixScenario {
 
     private void confirm(FixReader reader, String id) {
         report(id);
-        for (int i = 0; i < 40; i++) {
+        for (int left = 2000 + REVOCABLE_MS; left > 0; left -= 50) {
             reader.answerTestRequests();
             run(50);
         }

@@ -13,8 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Whose receipts count, when a logon has missed a shard or was given up. */
 final class FixMarksTest extends FixScenario {
     private static final long HOUR_MICROS = 3_600_000_000L;
-    /** A confirmed report comes again if its connection breaks sooner. */
-    private static final int REVOCABLE_MS = 11_000;
 
     private final List<FixReader> speaking = new ArrayList<>();
 

@@ -6,6 +6,8 @@ import halyard.venue.Service;
 /** Two shards, for stories about FIX session 1. The first has the instrument I1. */
 abstract class FixScenario extends PlainScenario {
     static final String TERMS = "|1=1|55=I1|54=1|38=1|40=2|44=5";
+    /** A confirmed report comes again if its connection breaks sooner. */
+    static final int REVOCABLE_MS = 11_000;
 
     @Override
     int shardCount() {

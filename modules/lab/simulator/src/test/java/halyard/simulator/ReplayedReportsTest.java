@@ -21,9 +21,11 @@ final class ReplayedReportsTest extends FixScenario {
             }
             confirm(client, heard);
         }
-        run(2000);
-        confirm(client, client.heard.toString());
-        run(500);
+        for (int waitMs : new int[] {2000, REVOCABLE_MS}) {
+            run(waitMs);
+            confirm(client, client.heard.toString());
+            run(500);
+        }
 
         assertThat(valuesIn(heardAtTheNextLogon(), "8", 11)).containsExactly("o1", "o6", "o11");
     }

@@ -213,8 +213,10 @@ public final class Marks {
         if (awaitsReceipt && !isBehindGap && receiptId().contentEquals(id)) {
             awaitsReceipt = false;
             receipts++;
-            sentReports.forgetBefore(
-                    confirmedNumber); // An application may reject a report after its engine has confirmed it.
+            // An application may reject a report after its engine has confirmed it, so the last receipt's are kept.
+            if (sentReports.hasAnyFrom(confirmedNumber)) {
+                sentReports.forgetBefore(confirmedNumber);
+            }
             confirmedNumber = askedNumber;
             shards.forEach(shard -> shard.onReceipt(sentMillis));
         }

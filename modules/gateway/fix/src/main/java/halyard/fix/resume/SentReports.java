@@ -30,6 +30,10 @@ final class SentReports {
         firstNumber = Math.max(firstNumber, number);
     }
 
+    boolean hasAnyFrom(long number) {
+        return endNumber > number;
+    }
+
     boolean hasForgotten(long number) {
         return number < firstNumber;
     }
