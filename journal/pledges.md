@@ -24,13 +24,14 @@ That word alone would halt the shard when Z dies as A returns. So a pledge has a
 | A bound replica *shuns* A: no status passes either way. | `theBoundDoNotVote`, `theBoundCountNoSyncs` | no-vote, no-sync |
 | Z takes a pledge only with the journal and the promise that R had when it was bound, and only from a link on which R has heard it. It holds it in its process alone. | `aHolderHasTheJournal`, `aHolderHasThePromises`, `noStragglingOffer` | check-journal, check-promise, take-once |
 | The witness keeps the pledge. | `aPledgeOutlastsItsProcess` | in-witness |
-| A keeper rules once: *broken* frees R, and *sealed* lets a later life heal. A soft pledge heals only once it is sealed. | `aSoftPledgeNeedsItsSeal`, `aKeeperRulesOnce`, `onlyItsOwnKeeperRules`, `aKeeperBreaksAPledge` | need-keeper, keeper-fence, same-keeper, break |
-| Before R goes on without Z, by an override or with a new tenant, [every keeper forgets](bugs/outdated-keeper-seals-a-pledge.md). | `anOverrideAwaitsTheRecall`, `aRecallIsAnswered`, `aNewTenantAwaitsTheRecall`, `aNewTenantLetsGoOfNothing`, `aRecalledKeeperForgets` | left out |
+| A keeper rules: *broken* frees R, and *sealed* lets a later life heal. A pledge heals only once it is sealed, and is then broken only for the last life that had it sealed. | `aSoftPledgeNeedsItsSeal`, `aKeeperRulesOnce`, `aSealedPledgeIsBrokenOnlyForItsHeir`, `aKeeperBreaksAPledge` | need-keeper, keeper-fence, same-keeper, break |
+| A keeper is [its machine's memory](bugs/two-keepers-lose-acks.md), and R's folder names it. | `onlyItsOwnKeeperRules`, `aNewProcessSealsNothingOld`, `aFolderNamesItsKeeper`, `aSupersededEngineStops`, `theBoundHaveTheirPledgeBrokenAndNotRecalled` | left out |
+| Before R goes on without Z, by an override or with another folder in Z's seat, [the keeper ends its term](bugs/outdated-keeper-seals-a-pledge.md). | `anOverrideAwaitsTheRecall`, `aRecallIsAnswered`, `aNewTenantAwaitsTheRecall`, `aNewTenantLetsGoOfNothing`, `aRecalledKeeperForgets` | left out |
 | A keeper seals nothing for a replica that knows of fewer overrides or tenancies than it does, and nothing old once it has stood still. | `noSealAfterAForgottenReplacement`, `noSealAfterAForgottenOverride`, `aKeeperThatStoodStillSealsNothing` | credentials |
-| A healed life is bound until Z lets go, or the keeper has forgotten the seal. One that recovers from both peers has the pledge ended first. | `aHealedLifeIsBound`, `aHealedLifeHasItsSealForgotten`, `noLifeCountsWhileItsPledgeIsHeld` | born-pledged |
+| A healed life is bound until Z lets go, or the keeper breaks the pledge for it. One that recovers from both peers has the pledge ended first. | `aHealedLifeIsBound`, `aHealedLifeCanHaveItsSealBroken`, `noLifeCountsWhileItsPledgeIsHeld` | born-pledged |
 | An election by all three counts only votes that still stand after the last has come. | `threeVotesAreRecounted` | fresh-vote |
 | A former tenant is neither heard nor sent to, and no pledge heals a new one. | `formerTenantIsNotHeard`, `formerTenantsLinkEndsAtOnce`, `noPledgeHealsANewTenant` | fence, fence-sends |
-| Only the holder confirms a pledged witness. A keeper's successor frees only the process that gave the pledge. | `onlyTheHolderConfirmsAPledgedWitness`, `aKeepersSuccessorFreesOnlyTheGiver` | left out |
+| Only the holder confirms a pledged witness. | `onlyTheHolderConfirmsAPledgedWitness` | left out |
 | `resume` frees R only once its era has begun. | `anUnusedOverrideFreesNoPledge` | left out |
 
 Pledges have a message of their own, which is sent only when it changes. So while all three sites are well, nothing is added to a batch or a status.
@@ -40,18 +41,18 @@ Pledges have a message of their own, which is sent only when it changes. So whil
 | the design | what was built, and why |
 | --- | --- |
 | R and A talk on, and discount each other's votes, syncs and read barriers. | They exchange no status at all. That is two checks in place of one at every use of a peer's word, and it covers proposals and witnesses too. R still hears that A is back, and asks to be freed. |
-| The keeper remembers the pledge and R's latest life. | Lives are random numbers, with no order. A ruling that is made once needs neither, nor any message when the pledge is given. |
+| The keeper remembers the pledge and R's latest life. | Lives are random numbers, with no order. The keeper notes only the lives that ask for a seal, so it needs no message when the pledge is given. |
 | A recovering voter names the other voter's life. | The candidate asks both again. That costs a round trip in an election by all three, but the voters need not hear each other. |
 | A recovering Z releases nothing. | It does. The process that held the pledge is gone, and a replica that shuns could otherwise join no election by all three. |
 | A pledge's holder lets a new tenant count. | It doesn't. The former tenant may be running, and the model then loses an ack in 9 steps. |
-| A restarted keeper frees nobody. | It frees the giver's own process, which knows that no later life has had the pledge sealed. Operators restart gateways freely, above all in an outage. |
+| A restarted keeper frees nobody. | On the same machine it does, since its seals outlive it. Operators restart gateways freely, above all in an outage. |
 | A soft pledge lasts until A is back. | It is also broken once Z has been silent for 1 s, so that the keeper's later loss halts nothing. |
 
 ## The models
 
 The design's model had been changed after a search with two epochs failed, and that search had not been repeated. `faults=2 pledges=2 late=0 soft=0 entries=2 epochs=2` holds in all 158,700,971 states, in 7 minutes on one core.
 
-`tools/pledges-model.cpp` models what was built, with witnesses and machines that a replica leaves. It has more states for the same bounds.
+`tools/pledges-model.cpp` models what was built, with witnesses and machines that a replica leaves. It has more states for the same bounds. These searches are of commit ad8b4d0c, whose model also had firm pledges.
 
 | search that holds | states |
 | --- | ---: |
@@ -67,6 +68,24 @@ Larger searches ran out of memory. Among them is the one with a new tenant, two 
 
 With `firm=1`, ten of its broken variants fail, in 8 to 12 steps. `without=recount` needs three faults, and that search ran out of 15 GB. `aVoteThatItsReplicaHasForgottenElectsNobody` plays it on the real code.
 At first every variant passed: a function called `bind` had lost to `std::bind`, so no pledge was ever given. Without the broken variants the model would have proved nothing.
+
+### Namesakes, recalls and overrides
+
+That model had one process for each name, and a keeper that heard of every new tenant at once. So it could not find [the loss that a tester did](bugs/two-keepers-lose-acks.md). It now has keepers that stall or start on a second machine, engines that do, recalls and overrides. `pledged=1` starts from a pledge that is held, which makes two faults fit in memory.
+
+| search | with every rule | a rule taken out | fails in |
+| --- | ---: | --- | ---: |
+| `faults=1 roams=1 entries=2` | 1,769,337 states | `same-keeper`, as in 0.5.0 (with `entries=1`) | 12 steps |
+| `pledged=1 faults=2 tenants=1 roams=1` | 7,701,600 | `same-recalled`, as in 0.5.0 | 14 |
+| `pledged=1 faults=2 overrides=1 roams=1` | 2,032,454 | `recall` | 5 |
+| `faults=1 namesakes=1 entries=2` | 3,397,452 | `outrun`, as in 0.5.0 (with `entries=1`) | 5 |
+| `pledged=1 faults=2 namesakes=1` | 8,729,279 | `heir`; `bound-break`; `superseded` | 7; 9; 13 |
+
+The last two rules were not in our first fix, and the model found both. With `wrong=1`, an operator's false word loses an ack in 5 steps.
+
+### Why pledges stay
+
+We had agreed to remove them if one more loss that needs no false word was shown and could not be fixed. Each of these was fixed. Removing them would end [one halt](bugs/lost-keeper-halts-two-sites.md) that takes two sites and a machine, and the loss by a false word. It would bring back a halt for every reboot beside a lost site.
 
 ## The grid
 
@@ -88,7 +107,8 @@ Stories are in `PledgeTest` and `PledgeSafetyTest` unless named.
 | a backup | R heals on a restore of Z's. | `halyard scenario restart-without-site` |
 | TLS | The keeper links with its gateway's credentials, and an empty machine heals. | `DeploymentTest` |
 
-Six seeds in 23 keep one site after another away for seconds, among stops, reboots, bad disks and lost gateways, some aimed at the steps of a pledge. They then require that restarts beside a lost site heal.
+Four seeds in 23 strand a pledge with a holder and a keeper that run on, let others take their places, and then offer it to an empty disk (`simulator/StrandedPledge`). With the replicas and gateways from before the fix, 9 of the first 64 such seeds lost an ack, the first of them seed 22.
+Six more keep one site after another away for seconds, among stops, reboots, bad disks and lost gateways, some aimed at the steps of a pledge. They then require that restarts beside a lost site heal.
 Two runs of 400 and 800 such seeds had 3,578 recoveries by a pledge. That was with firm pledges.
 For a while the seeds also spared pledges: no two disks were emptied while one was held, and an override waited for them to end. Now only the halt is not required of a shard that a pledge may heal.
 No seed lost an entry. Seed 4,486 found a halt: R went back to a machine whose witness was pledged to the site that was now away, and so shunned the holder of its present pledge. A shunned site now says which life it knows.
@@ -137,10 +157,9 @@ With the calls to `Pledges` taken out as the baseline, one run of `halyard costs
 
 ## What remains
 
-- If Z is lost just after a healing, before it has let go, the keeper frees R after 1 s. If R's process restarts in that second, the shard halts until an engine is in Z's seat.
 - A pledge comes 1 s after A falls silent. A restart before that halts, as does one within a round trip of the last healing.
 - A restart that takes the keeper too halts. So does one of Z's process while R is down, or of R while Z still lacks its older events.
-- If Z is lost and A returns, the shard halts where it used to go on in two cases: R's process and its keeper have both restarted, or the keeper went down within a second of Z and stays down. Any engine in Z's seat ends that, but a new tenant only once R reaches its site's gateways.
+- If Z is lost and A returns, the shard [halts](bugs/lost-keeper-halts-two-sites.md) if the keeper's machine went down within a second of Z, or while R was down.
 - A former holder and its keeper can lose acks if an operator has put both out and [both run on](bugs/outdated-keeper-seals-a-pledge.md#what-no-design-can-end).
 - While a restarted replica waits for its seal, a note can briefly say `halted` and advise `resume`.
 - A healed replica has forgotten A's life, so it can't confirm A's witness. If A's process has restarted too, A needs Z.

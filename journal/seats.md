@@ -11,7 +11,7 @@ Until 0.4.0 only the venue file kept a replaced machine out, by no longer listin
 3. The old South confirmed North's [witness](witness.md). The two acked `a-2` at position 4,824 of epoch 7, with sequence number 2.
 4. North was lost. West and the new South elected, and acked `b-1` with the very same position, epoch and number. Sent again, `a-2` was a new order.
 
-Run numbers don't help. They expose a *folder* that comes back as recovering, but a sound process goes on however outdated its number is. They must: it can't be told from one that was cut off.
+Run numbers don't help. They then exposed only a *folder* that came back as recovering. A sound process [now stops too](bugs/two-keepers-lose-acks.md), but a former tenant can restart and take the same number.
 
 ## The decision
 
@@ -78,6 +78,6 @@ The simulator has no credentials, so there the tenancy stands alone. Its ledger 
 
 ## What remains
 
-- Two former tenants that were replaced together never heard of it, and can trade with each other and their own gateways. Only stopping them ends that.
-- If the same site is replaced from two copies of the operator's folder before any node has read either, both tenants get one number. Only credentials then tell them apart.
-- A peer that has a stale file and loses its disk learns the tenancy from the third site. With that away too it halts, and a `resume` from a stale file would accept the former tenant.
+- Two former tenants that were replaced together never heard of it, and can trade with each other and their own gateways. They read the same bits as two sites whose third is lost, which must trade. Only stopping them ends that, and the command refuses while either answers.
+- If the same site is replaced from two copies of the operator's folder before any node has read either, both tenants get one number. They are then [namesakes](bugs/two-keepers-lose-acks.md): the first stops once a peer has heard the second.
+- A peer that has a stale file and loses its disk learns the tenancy from the third site. With that away too it halts, and [its gateways](bugs/stale-file-resumes-with-former-tenant.md) refuse a `resume` from a stale file, unless theirs are stale too.

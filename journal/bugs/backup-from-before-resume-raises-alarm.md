@@ -8,6 +8,6 @@
 
 **What was done.** The step now names which backups will do, and the table of alarms gives this cause. That narrows a promise, and so is no fix. An empty folder still works.
 
-**What is left to try.** A backup's state marks it as a copy. One whose journal leads up to the shard's could be let in, but a backup may be all that is left of the site that was left out.
+**What is left to try.** A backup's state marks it as a copy. One whose journal leads up to the shard's could be let in, but a backup may be all that is left of the site that was left out. So the replica must ask a peer for the checksum at its own journal's end before it takes anything. No message does that, and a peer that has trimmed its journal could answer only from its history. None of this has been built, and no proof covers the bug.
 
 **Test.** `BackupTest.soDoesOneFromBeforeAResumeThatLostNothing` is expected to fail.

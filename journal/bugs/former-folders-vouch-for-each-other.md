@@ -22,6 +22,8 @@ Each then took the next run number, which was the very one that the new folder h
 
 **What remains can't be fixed.** Two former machines that have not rebooted, with the third site out of reach, read the very same bits as two processes that crashed while the third was away. We promise that those go on. They stop as soon as the third is heard.
 
+The proof covers the whole of it, since that promise can't be given up: without it, two crashes beside a lost site would halt every shard. A witness that lapsed after some minutes would narrow the case, but would rest on a clock and halt a slow repair. The gateways might remember later lives, but they restart in the same moves.
+
 ## Cost
 
 When two engines of a shard restart while the third is away, it serves 480 ms later. A start reads the user's other witnesses. A snapshot from before a restart by witness is exposed only once both peers have been heard.

@@ -31,6 +31,7 @@ The run is still possible if the operator has left Z out and named K with `--sto
 
 Compare it with the run in which step 2 never happens: R is only down for a while, and comes back on an old disk. Z, K and R start from the same state and hear the same in both, so without a clock they do the same in both. To heal in the second is what pledges are for. So step 2 must not happen until Z or K has heard of it, or has stopped.
 Nobody can tell a stopped process from one that is cut off. So either a dead Z and a dead K halt the shard for ever, or someone's word is taken that one of them is dead. The operator now gives that word for both, and it must be wrong twice.
+There is one exception. If R's folder was emptied before the override, nothing in reach knows which process K was, and a gateway of K's name on another machine answers for it. The word on Z is then the only wrong one.
 
 | other ways | why not |
 | --- | --- |

@@ -14,7 +14,7 @@ No operator had vouched for anything.
 
 ## Cause
 
-An answer from the same name and address was taken as proof that the keeper had ended. The same mistake was in five more places, and the simulator showed each.
+An answer from the same name and address was taken as proof that the keeper had ended. The same mistake was in five more places. A second tester showed the first of them on real processes.
 
 | what stood for a process | what followed |
 | --- | --- |

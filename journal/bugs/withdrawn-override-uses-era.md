@@ -12,7 +12,7 @@ No complete fix can save the era. One replica must promise it first, and the oth
 
 Two other ways were weighed, and not built:
 
-- **Let the candidate release its voter.** It may be lost first. The third site then returns and elects in the old era, and the candidate comes back with a promise that only an epoch of the new era passes. It would have to break that promise, though it may have won and written under it. It would help only where both live, as in the test below.
+- **Let the candidate release its voter.** It may be lost first. The third site then returns and elects in the old era, and the candidate comes back with a promise that only an epoch of the new era passes. It would have to break that promise, though it may have won and written under it. It would help only where both live, as in the test below. Even there it would be the only place where a promise falls. The witness would take the lower one for a rolled-back disk, and a third site that had heard of the higher would still stand above it. That risks a halt or a loss to spare clients a notice, so the proof above covers the rest and this case stays open by choice.
 - **Number eras apart from epochs.** Released clients read the era from the epoch.
 
 **Cost.** Four bytes of that answer.

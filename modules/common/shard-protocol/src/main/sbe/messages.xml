@@ -418,5 +418,6 @@
     <field name="keeper" id="1" type="int64" description="The sender's nonce."/>
     <field name="pledge" id="2" type="int64"/>
     <field name="ruling" id="3" type="Ruling" description="What the first to ask about that pledge wanted."/>
+    <field name="knowsLaterTenant" id="4" type="Bool" sinceVersion="9" description="It has read or been told of one that the question lacks."/>
   </sbe:message>
 </sbe:messageSchema>

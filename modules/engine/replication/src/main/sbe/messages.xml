@@ -109,7 +109,7 @@
     <field name="tenancy" id="140" type="int32" description="Its own, by its venue file."/>
     <field name="tenancies" id="141" type="BySite" description="The highest that it knows each seat to have had."/>
     <field name="isHeartbeat" id="150" type="Bool" description="It is steady, and has nothing to say that can't wait for the receiver's next decision."/>
-    <field name="warming" id="160" type="Bool" description="Its process is still warming up, so no shard comes home to it."/>
+    <field name="warming" id="160" type="Bool" description="Its process is still warming up, or its data disk is slow, so no shard comes home to it."/>
     <field name="diskStuck" id="180" type="Bool" sinceVersion="9" description="Its disk has finished no sync for seconds, so it counts as a lost site."/>
     <field name="sentNs" id="170" type="int64" sinceVersion="9" description="On its own monotonic clock."/>
     <field name="sentNsHeard" id="171" type="int64" sinceVersion="9" description="That of the receiver's last status on this link, or 0."/>

@@ -14,6 +14,7 @@ final class DeviceWatch {
     private long writesSeen;
     private boolean wasWriting;
     private long unchangedForNs;
+    private long lastWriteNs;
 
     DeviceWatch(long nowNs) {
         lookedNs = nowNs;
@@ -21,10 +22,18 @@ final class DeviceWatch {
 
     void look(long nowNs, boolean isWriting, long endedWrites) {
         boolean hasChanged = isWriting != wasWriting || endedWrites != writesSeen;
+        if (hasChanged && wasWriting) {
+            lastWriteNs = unchangedForNs;
+        }
         unchangedForNs = hasChanged ? 0 : unchangedForNs + Math.min(nowNs - lookedNs, LONGEST_STEP_NS);
         lookedNs = nowNs;
         wasWriting = isWriting;
         writesSeen = endedWrites;
+    }
+
+    /** The longer of the last write and the present one. */
+    long waitNs() {
+        return Math.max(lastWriteNs, wasWriting ? unchangedForNs : 0);
     }
 
     boolean isHung() {

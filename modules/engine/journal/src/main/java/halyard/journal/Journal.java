@@ -150,6 +150,11 @@ public final class Journal {
         return dataDevice.isHung() || logDevice.isHung();
     }
 
+    /** How long a write to the journal's folder takes, as that of a promise would. The commit log may hide that. */
+    public long folderWaitNs() {
+        return dataDevice.waitNs();
+    }
+
     public int lastChecksum() {
         return lastChecksum;
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class KeeperLinks {
     private static final int MAX_KEEPERS = 256;
     private static final int QUESTION_LENGTH = MessageHeaderEncoder.ENCODED_LENGTH + AskKeeperEncoder.BLOCK_LENGTH;
-    private static final int RULING_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH + KeeperRulingDecoder.BLOCK_LENGTH;
+    private static final int SHORTEST_RULING = KeeperRulingDecoder.knowsLaterTenantEncodingOffset();
 
     static final long NONE = 0;
 
@@ -90,6 +90,16 @@ final class KeeperLinks {
     String nameOf(long keeper, long nowNs) {
         Line line = lineOf(keeper, nowNs);
         return line == null ? null : line.name;
+    }
+
+    /** The name of such a gateway, or null. An emptied replica with an old venue file has nobody else to ask. */
+    @Nullable
+    String oneThatKnowsALaterTenant(long nowNs) {
+        return lines.stream()
+                .filter(line -> line.knowsLaterTenant && line.isAlive(nowNs))
+                .map(line -> line.name)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns true once this very keeper has ended that term. */
@@ -204,6 +214,7 @@ final class KeeperLinks {
         /** 0 unless it owes an answer to a recall. */
         long nonceToForget;
 
+        boolean knowsLaterTenant;
         long heardNs = loop.nanoTime();
 
         Line(Link link, boolean sharesMachine, String name) {
@@ -236,15 +247,17 @@ final class KeeperLinks {
 
         @Override
         public void onFrame(Link from, DirectBuffer frame, int length) {
-            if (length < RULING_LENGTH
+            if (length < MessageHeaderDecoder.ENCODED_LENGTH
                     || kind.wrap(frame, 0).templateId() != KeeperRulingDecoder.TEMPLATE_ID
-                    || kind.blockLength() < KeeperRulingDecoder.BLOCK_LENGTH
+                    || kind.blockLength() < SHORTEST_RULING
+                    || length < kind.encodedLength() + kind.blockLength()
                     || answer.wrapAndApplyHeader(frame, 0, kind).rulingRaw() > Ruling.FORGOTTEN.value()) {
                 loop.log("drops a keeper's link: it sent a frame that no keeper sends");
                 link.close();
                 return;
             }
             nonce = answer.keeper();
+            knowsLaterTenant = kind.blockLength() > SHORTEST_RULING && answer.knowsLaterTenantRaw() != 0;
             heardNs = loop.nanoTime();
             if (answer.ruling() == Ruling.FORGOTTEN && nonceToForget != 0 && nonce != nonceToForget) {
                 nonceToForget = 0;

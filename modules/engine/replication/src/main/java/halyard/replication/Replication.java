@@ -445,6 +445,10 @@ public final class Replication {
                     + " beside the venue file has no record of them. Bring that folder, or add --era N, with N above every"
                     + " era that the shard has had: 1 if it has never been resumed or restored";
         }
+        String wiser = keepers.oneThatKnowsALaterTenant(nowNs);
+        if (wiser != null) {
+            return wiser + " knows of a later tenant than this engine does, so give it the latest venue file";
+        }
         List<String> unreached = pledges.unreachedKeepers(terms, nowNs);
         if (!unreached.isEmpty()) {
             return "it can't reach " + String.join(" and ", unreached) + ", which may keep a pledge";

@@ -127,7 +127,7 @@ final class StatusSender {
                 .journalStart(offeredFrom)
                 .diskWaitNs(self.disk.waitNs())
                 .gateways(self.gateways)
-                .warming(flag(self.warming))
+                .warming(flag(self.warming || self.journal.folderWaitNs() > timeouts.slowDiskNs()))
                 .parcelsTaken(peer.parcelsTaken)
                 .parcelsArrived(peer.parcelsArrived)
                 .parcelLimit(self.journal.appendLimit() + parcelRoom)

@@ -134,26 +134,29 @@ final class PledgeKeeper implements Duty {
             }
             heardNs = loop.nanoTime();
             endTermsIfItStoodStill(heardNs);
-            Ruling wanted = isOutdated() && question.wanted() == Ruling.SEALED ? Ruling.NONE : question.wanted();
+            boolean lacksTenant = lacksTenant();
+            latestIncarnation = Math.max(latestIncarnation, question.incarnation());
+            boolean isOutdated = question.incarnation() < latestIncarnation || lacksTenant;
+            Ruling wanted = isOutdated && question.wanted() == Ruling.SEALED ? Ruling.NONE : question.wanted();
             long life = kind.blockLength() < AskKeeperDecoder.BLOCK_LENGTH ? Rulings.NO_LIFE : question.life();
             Ruling ruling = rulings.rule(question.keeper(), question.pledge(), wanted, life);
             link.commit(answer.wrapAndApplyHeader(link.claim(MAX_FRAME_LENGTH), 0, header)
                     .keeper(rulings.nonce())
                     .pledge(question.pledge())
                     .ruling(ruling)
+                    .knowsLaterTenant(lacksTenant ? Bool.YES : Bool.NO)
                     .limit());
         }
 
         /** Notes what the question knows, too. */
-        private boolean isOutdated() {
+        private boolean lacksTenant() {
             boolean lacksTenant = false;
             for (int seat = 0; seat < Site.COUNT; seat++) {
                 int inFile = file.current().tenancyOf(shard, Site.at(seat));
                 latestTenancies[seat] = Math.max(latestTenancies[seat], Math.max(inFile, question.tenancies(seat)));
                 lacksTenant |= question.tenancies(seat) < latestTenancies[seat];
             }
-            latestIncarnation = Math.max(latestIncarnation, question.incarnation());
-            return question.incarnation() < latestIncarnation || lacksTenant;
+            return lacksTenant;
         }
 
         @Override

@@ -149,6 +149,23 @@ final class NamesakeTest extends PledgeScenario {
         trade(south, 1);
     }
 
+    @Test
+    void aResumeFromAStaleFileIsRefusedIfAGatewayKnowsOfTheNewTenant() {
+        Venue stale = venue.venue;
+        north.loop().pause();
+        SimulatedReplica tenant = replaceNorth();
+        awaitRecovery(tenant);
+        trade(south, 3);
+        tenant.losePower();
+        isolate(south);
+        west.tamper(FakeDisk::wipe);
+        west.engine.giveFile(stale);
+        west.startIfDown();
+        world.runFor(2 * SECOND);
+
+        assertThat(Operator.resume(venue, west, Site.SOUTH)).contains(keeper.node.name() + " knows of a later tenant");
+    }
+
     /** The operator leaves out North and calls the keeper stopped, and is wrong about both. */
     @Test
     @KnownBug("outdated-keeper-seals-a-pledge")
