@@ -1,8 +1,8 @@
-# After a `resume`, a cursor is refused for a report that the new era gave it
+# After a `resume`, a cursor was refused for a report that the new era gave it
 
 **Found by** the simulator: `./halyard simulate --clients binary --seed 509652` at commit 772e6219. Later commits may not repeat it.
 
-**How it shows.** North resumed shard 0 with an empty stand-in. A client was then refused: "all after position 314 is void". Nothing that it had been told was lost.
+**How it showed.** North resumed shard 0 with an empty stand-in. A client was then refused: "all after position 314 is void". Nothing that it had been told was lost.
 
 **Cause.** A cursor takes a report's era from the epoch in which the entry was journaled, though the report may be given in a later era. A trace of the seed showed these steps:
 
@@ -14,11 +14,13 @@
 
 The refusal is needless, and the simulator is right not to expect it. A client that [follows the cut](../../docs/sessions.md#when-history-is-lost) undoes the report and gets it again. The simulator's client doesn't, so this seed's final checks did not run.
 
-**Options.** None has been built.
+**Fix.** Once a cursor of an earlier era has passed its check, the gateway sends a heartbeat ahead of the stream, on the binary protocol and on a WebSocket. Released clients already take the era from it. Pages of fills, clearing streams and FIX marks have cursors that the gateway makes.
 
-- **State the era before the first report.** Once a cursor of an earlier era has passed its check, the gateway sends a heartbeat ahead of the stream. Released binary clients already take the era from it, so this looks best. It changes how streams start, and the feed and the other protocols need the same look.
+**Not chosen.**
+
 - **Let the client take the era from its logon.** The cursor may not have been checked by then, so a void one could pass into the new era.
 - **Give reports the present era,** as a page of fills does for its cursor. That needs a new field and new clients, since a report's epoch must be the same in every copy.
-- **Let the simulator accept the refusal.** It would then miss other needless ones.
 
-**Test.** Only the seed. A scenario needs an entry in doubt that has a report, and a disconnect just after that report.
+**Cost.** One more heartbeat for each such cursor.
+
+**Test.** `DeposedTailTest.soDoesOneFromItsFirstReportOfTheEndThatWasKept`, for the binary protocol.

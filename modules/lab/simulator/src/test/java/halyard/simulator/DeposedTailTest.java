@@ -12,15 +12,18 @@ import org.junit.jupiter.api.Test;
 
 /** An operator resumes from the journal of a deposed primary, whose end a later epoch had replaced. */
 final class DeposedTailTest extends Scenario {
+    private static final int NORTHS_SESSION = 1;
     private static final int SOUTHS_SESSION = 2;
 
     private Cursors beforeTheCut = Cursors.NONE;
+    private Cursors norths = Cursors.NONE;
     private Cursors lost = Cursors.NONE;
 
     @BeforeEach
     void loseWhatSouthAckedAndResumeFromNorth() {
         world.runFor(300 * MS);
         beforeTheCut = clientAt(south).core().reportCursors();
+        norths = clientAt(north).core().reportCursors();
         strandOrdersInNorth(30);
         clientAt(north).core().close();
         trade(south, 2);
@@ -60,6 +63,20 @@ final class DeposedTailTest extends Scenario {
         first.core().close();
 
         assertThat(logOnWith(reconciled).refusals).isEmpty();
+    }
+
+    @Test
+    void soDoesOneFromItsFirstReportOfTheEndThatWasKept() {
+        SimulatedClient first = venue.newClient(Site.NORTH, NORTHS_SESSION, norths);
+        long seen = norths.shards().get(0).position();
+        runUntil("a report", 3 * SECOND, () -> first.core().reportPosition(0) > seen);
+        Cursors midway = first.core().reportCursors();
+        first.core().close();
+
+        SimulatedClient next = venue.newClient(Site.NORTH, NORTHS_SESSION, midway);
+        world.runFor(3 * SECOND);
+
+        assertThat(next.refusals).isEmpty();
     }
 
     private SimulatedClient logOnWith(Cursors cursors) {

@@ -239,8 +239,17 @@ final class Connection extends EncodingClient implements LinkHandler, Requester 
     @Override
     public void sendHeartbeat() {
         if (!(link instanceof HeldLink)) {
-            port.sessions.heartbeat(link, Objects.requireNonNull(session), port.core, silenceNs());
+            writeHeartbeat();
         }
+    }
+
+    @Override
+    public void onCursorInLaterEra() {
+        writeHeartbeat(); // If the reports are held, it is held ahead of them.
+    }
+
+    private void writeHeartbeat() {
+        port.sessions.heartbeat(link, Objects.requireNonNull(session), port.core, silenceNs());
     }
 
     @Override

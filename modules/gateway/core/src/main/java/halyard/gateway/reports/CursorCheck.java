@@ -160,6 +160,7 @@ public final class CursorCheck {
         }
         if (survey.isKnownToBeWithin(cursor.era(), cursor.seen())) {
             start(reader);
+            reader.client.onCursorInLaterEra();
             return true;
         }
         survey.lookInto(reader, cursor.era(), cursor.seen(), streams.position());

@@ -33,6 +33,12 @@ public interface StreamListener extends RequestListener {
     /** After {@link SessionReports#copyVenue}: a step, fill, cut or bust of any firm. */
     default void onVenueEvent(int shard, GroupReader group) {}
 
+    /**
+     * A cursor of an earlier era has passed its check, and nothing has followed it yet. A client that keeps the cursor must hear
+     * the present era now: the reports of a resume's kept end have the earlier one's epoch.
+     */
+    default void onCursorInLaterEra() {}
+
     void onFeedUpdate(FeedUpdate update);
 
     default void onFeedNotice(FeedNotice notice) {}

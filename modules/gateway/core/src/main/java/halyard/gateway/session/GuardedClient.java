@@ -293,6 +293,11 @@ public final class GuardedClient implements Client {
     }
 
     @Override
+    public void onCursorInLaterEra() {
+        tell(client::onCursorInLaterEra);
+    }
+
+    @Override
     public void onFeedNotice(FeedNotice notice) {
         tell(() -> client.onFeedNotice(notice));
     }

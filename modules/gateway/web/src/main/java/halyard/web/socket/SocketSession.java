@@ -138,9 +138,18 @@ final class SocketSession implements Client {
         quotes.answerOverdue(connection.peer.clockNs());
 
         if (!connection.isHeld()) {
-            connection.send(FeedMessages.heartbeat(
-                    session, core, port.shardCount(), connection.peer.silenceNs(), connection.peer.clockNs()));
+            sendHeartbeat();
         }
+    }
+
+    @Override
+    public void onCursorInLaterEra() {
+        sendHeartbeat(); // If the reports are held, it is held ahead of them.
+    }
+
+    private void sendHeartbeat() {
+        connection.send(FeedMessages.heartbeat(
+                session, core, port.shardCount(), connection.peer.silenceNs(), connection.peer.clockNs()));
     }
 
     @Override
