@@ -88,6 +88,8 @@ public final class BatchMatcher {
         boolean indexesUntradedEndings = state.featureLevel() >= FeatureLevel.UNTRADED_ENDINGS;
         events.indexUntradedEndings(indexesUntradedEndings);
         sink.beginBatch(indexesUntradedEndings);
+        state.uncountedMicros =
+                UncountedTime.after(state.uncountedMicros, state.featureLevel(), state.journalMicros, buffer, batch);
         if (Batch.isStartRecord(buffer, batch)) {
             events.epochStart(Batch.positionsInDoubt(buffer, batch));
             sink.noteControl();

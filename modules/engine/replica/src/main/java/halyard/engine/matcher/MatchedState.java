@@ -32,6 +32,9 @@ public final class MatchedState {
     /** The last batch's time. It is 0 before {@link FeatureLevel#CUTS}, since older checkpoints lack it. */
     public long journalMicros;
 
+    /** See {@link UncountedTime}. It is no part of a checkpoint. */
+    long uncountedMicros;
+
     public long position;
     public long historyOffset;
     /** Covers every event so far. */

@@ -97,6 +97,8 @@ public final class MatchingStage implements Duty {
                 state.journalOffset,
                 state.historyOffset,
                 state.featureLevel(),
+                state.journalMicros,
+                state.uncountedMicros,
                 state.books.rules().guards(),
                 state.books.rules().oldBands());
     }

@@ -52,6 +52,8 @@ public final class MatcherView {
             long journalOffset,
             long historyOffset,
             int featureLevel,
+            long journalMicros,
+            long uncountedMicros,
             List<Setting.Guard> guards,
             List<Setting.Limits> oldBands) {}
 

@@ -1,6 +1,7 @@
 package halyard.engine.sequencer;
 
 import halyard.engine.Census;
+import halyard.engine.matcher.UncountedTime;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
@@ -52,6 +53,8 @@ public final class Sequencer {
     private int featureLevel;
     private State state = State.NOT_LEADING;
     private long idsKnownUpTo;
+    private long inheritedMicros;
+    private long uncountedMicros;
     private int attemptsInBatch;
     private long writesBegun;
     private long clockNs;
@@ -173,6 +176,8 @@ public final class Sequencer {
             idsKnownUpTo = start.journalOffset();
             position = start.position();
             featureLevel = start.featureLevel();
+            inheritedMicros = start.journalMicros();
+            uncountedMicros = start.uncountedMicros();
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
@@ -362,6 +367,8 @@ public final class Sequencer {
             if (at < 0 || !ids.hasRoomFor(length / SHORTEST_ENTRY)) {
                 return;
             }
+            uncountedMicros = UncountedTime.after(uncountedMicros, featureLevel, inheritedMicros, tail.buffer(), at);
+            inheritedMicros = Batch.timeMicros(tail.buffer(), at);
             if (Batch.isStartRecord(tail.buffer(), at)) {
                 position++;
                 featureLevel = Math.max(featureLevel, Batch.featureLevel(tail.buffer(), at));
@@ -390,6 +397,14 @@ public final class Sequencer {
 
     private void renewBands() {
         followMatcher();
+        if (uncountedMicros != 0) {
+            if (!hasRoom(true)) {
+                return;
+            }
+            append(new MarketControl.ClockStep(-uncountedMicros));
+            seal();
+            uncountedMicros = 0;
+        }
         while (!oldBands.isEmpty() && hasRoom(true)) {
             append(oldBands.nextRenewal());
         }
