@@ -18,7 +18,7 @@ final class Probes {
 
     private static final int MAX_BATCH = 8;
     /** Waking a thread costs as much as a search that the file cache answers, so it is given this much work. */
-    private static final long WORK_OF_A_WAKE_NS = 200_000;
+    private static final long WORK_OF_A_WAKE_NS = 600_000;
 
     private static final int MAX_QUICK_BATCH = 32;
     private static final int SEARCHES_AVERAGED = 64;

@@ -23,6 +23,10 @@ final class DiskWaits {
     private static final long QUICK_READ_NS = 5_000_000;
 
     private static final int LEAST_WINDOW = 32;
+    /** Twice the readers. More help only while the file cache answers, when each reader takes many at once. */
+    private static final int USUAL_WINDOW = 128;
+
+    private static final long CACHED_READ_NS = 3_000_000;
     private static final int STARTS_A_TURN = 256;
     private static final int RANKS = DiskWait.Rank.values().length;
     private static final int FIRST_PLAIN_RANK = DiskWait.Rank.URGENT.ordinal() + 1;
@@ -41,7 +45,7 @@ final class DiskWaits {
     DiskWaits(Loop loop, History history, int maxQuestions) {
         this.loop = loop;
         this.history = history;
-        disk = new Stage(Reach.DISK, Math.min(256, maxQuestions / 8), maxQuestions / 2);
+        disk = new Stage(Reach.DISK, Math.min(1024, maxQuestions / 8), maxQuestions / 2);
         archive = new Stage(Reach.ARCHIVE, Math.min(32, maxQuestions / 16), maxQuestions / 8);
     }
 
@@ -241,7 +245,8 @@ final class DiskWaits {
                 Line line = lineOf(wait);
                 line.countReading(wait, -1);
                 if (read(wait, line, nowNs)) {
-                    int change = nowNs - wait.startedNs > QUICK_READ_NS ? -1 : isInDemand ? 1 : 0;
+                    long quickNs = window > USUAL_WINDOW ? CACHED_READ_NS : QUICK_READ_NS;
+                    int change = nowNs - wait.startedNs > quickNs ? -1 : isInDemand ? 1 : 0;
                     window = Math.min(maxReading, Math.max(LEAST_WINDOW, Math.min(maxReading / 2, window + change)));
                 }
             }

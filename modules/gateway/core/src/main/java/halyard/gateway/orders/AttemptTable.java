@@ -29,6 +29,8 @@ final class AttemptTable {
 
     /** Those older than this are in the chains, and no others. */
     private @Nullable Attempt nextInLine;
+    /** Where the look at all deadlines goes on, while one is under way. */
+    private @Nullable Attempt nextToLookAt;
 
     AttemptTable(int capacity, long seed) {
         if (capacity < 8 || capacity > 1 << (SLOT_BITS - 1)) {
@@ -118,10 +120,24 @@ final class AttemptTable {
         return all;
     }
 
-    /** Unless it {@code looksAtAll}, it stops at the oldest that is not overdue. */
-    void forEachOverdue(long busyNs, boolean looksAtAll, Consumer<Attempt> remover) {
-        for (Attempt at = oldest, next; at != null && (looksAtAll || busyNs > at.answerByNs); at = next) {
+    /** It stops at the oldest that is not overdue. */
+    void forEachOverdue(long busyNs, Consumer<Attempt> remover) {
+        for (Attempt at = oldest, next; at != null && busyNs > at.answerByNs; at = next) {
             next = at.newer;
+            remover.accept(at);
+        }
+    }
+
+    /** Does nothing while such a look is under way. */
+    void beginLookAtAll() {
+        nextToLookAt = nextToLookAt == null ? oldest : nextToLookAt;
+    }
+
+    /** Goes on by so many attempts, since a look at a full table would hold up the whole core for 10 ms. */
+    void lookOn(long busyNs, long most, Consumer<Attempt> remover) {
+        for (long left = most; left > 0 && nextToLookAt != null; left--) {
+            Attempt at = nextToLookAt;
+            nextToLookAt = at.newer;
             if (busyNs > at.answerByNs) {
                 remover.accept(at);
             }
@@ -129,6 +145,9 @@ final class AttemptTable {
     }
 
     void remove(Attempt attempt) {
+        if (attempt.equals(nextToLookAt)) {
+            nextToLookAt = attempt.newer;
+        }
         if (attempt.isHashed) {
             chains.remove(slotOf(attempt.number));
         } else if (attempt.equals(nextInLine)) {

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempts {
     private static final long FULL_LOOK_NS = 100_000_000;
+    /** At this pace a look at the largest table takes about that long. */
+    private static final long NS_A_LOOK = 400;
+
+    private static final int LEAST_LOOKS = 256;
 
     final AttemptRing ring;
 
@@ -24,6 +28,7 @@ final class Attempts {
     private final Long2ObjectHashMap<Attempt> byRingNumber = new Long2ObjectHashMap<>();
 
     private long nextFullLookNs;
+    private long lookedNs;
 
     Attempts(int shard, CoreLimits limits, long seed) {
         this.shard = shard;
@@ -151,7 +156,12 @@ final class Attempts {
     void forEachOverdue(long busyNs, Consumer<Attempt> remover) {
         boolean looksAtAll = busyNs >= nextFullLookNs;
         nextFullLookNs = looksAtAll ? busyNs + FULL_LOOK_NS : nextFullLookNs;
-        table.forEachOverdue(busyNs, looksAtAll, remover);
+        table.forEachOverdue(busyNs, remover);
+        if (looksAtAll) {
+            table.beginLookAtAll();
+        }
+        table.lookOn(busyNs, LEAST_LOOKS + (busyNs - lookedNs) / NS_A_LOOK, remover);
+        lookedNs = busyNs;
         for (long at = ring.first(); at < ring.end(); at++) {
             if (ring.has(at) && busyNs > ring.answerByNs(at)) {
                 remover.accept(takeFromRing(at));
