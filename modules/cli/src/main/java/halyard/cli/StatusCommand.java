@@ -59,7 +59,19 @@ final class StatusCommand implements Callable<Integer> {
         if (halted.isEmpty()) {
             return ExitCode.OK;
         }
-        spec.commandLine().getErr().println("halyard: these shards have no primary, and take no orders: " + halted);
+        PrintWriter err = spec.commandLine().getErr();
+        List<Integer> unseen = status.shards().stream()
+                .filter(ShardState::hasPrimaryOutOfReach)
+                .map(ShardState::id)
+                .toList();
+        List<Integer> leaderless =
+                halted.stream().filter(shard -> !unseen.contains(shard)).toList();
+        if (!unseen.isEmpty()) {
+            err.println("halyard: these shards follow a primary that this command can't reach: " + unseen);
+        }
+        if (!leaderless.isEmpty()) {
+            err.println("halyard: these shards have no primary, and take no orders: " + leaderless);
+        }
         return HALTED;
     }
 

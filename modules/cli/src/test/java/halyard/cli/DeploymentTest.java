@@ -75,6 +75,10 @@ class DeploymentTest {
         assertThat(replace(admin.venueFile(), "north", "--only=north-engine-1", "--host=old.test=new.test"))
                 .as(log("replace"))
                 .isZero();
+        // The file no longer leads to the old machine, so that must lead no shard.
+        assertThat(start("led", "status", "--venue=" + admin.venueFile()).waitFor())
+                .as(log("led"))
+                .isZero();
         for (String node : OTHERS) {
             give(node, admin.venueFile());
         }

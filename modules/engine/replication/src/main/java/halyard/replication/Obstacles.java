@@ -2,6 +2,8 @@ package halyard.replication;
 
 import halyard.orders.Site;
 import halyard.replication.sbe.Role;
+import java.util.EnumSet;
+import org.jspecify.annotations.Nullable;
 
 /** Puts into words why a replica is not serving. */
 final class Obstacles {
@@ -25,6 +27,10 @@ final class Obstacles {
             return Peer.isStuck(peers[0].said) || Peer.isStuck(peers[1].said)
                     ? "hears no peer whose disk works"
                     : "hears neither peer";
+        }
+        String ofOlderEvents = noteOfOlderEvents(self, peers, missing);
+        if (!ofOlderEvents.isEmpty()) {
+            return ofOlderEvents;
         }
         if (missing == null ? self.life.isClaimed() : self.life.isBeingSettledWith(present)) {
             return "catching up";
@@ -65,6 +71,27 @@ final class Obstacles {
     static String remediesWithout(Site missing) {
         return "Bring " + missing + " back, or run 'halyard resume --without " + missing
                 + "', which loses any acked action that neither of the other two disks still has";
+    }
+
+    /** Two replicas that are still fetching them can't lead, so all depends on the third. */
+    private static String noteOfOlderEvents(Standing self, Peer[] peers, @Nullable Peer missing) {
+        var fetching = EnumSet.noneOf(Site.class);
+        boolean hasOneThatCanLead = !self.followsOnly && !self.recovering;
+        if (self.followsOnly) {
+            fetching.add(self.site);
+        }
+        for (Peer peer : peers) {
+            if (peer != missing && peer.followsOnly()) {
+                fetching.add(peer.site);
+            } else if (peer != missing && peer.isSound()) {
+                hasOneThatCanLead = true;
+            }
+        }
+        if (fetching.size() != 2 || hasOneThatCanLead) {
+            return "";
+        }
+        return "no serving replica in reach has the older events, so none can lead. Bring back "
+                + EnumSet.complementOf(fetching).iterator().next() + " with the disk that has them";
     }
 
     private static boolean isCatchingUpAfterOverride(Standing self, Peer partner) {

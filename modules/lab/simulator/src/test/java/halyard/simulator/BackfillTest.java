@@ -224,6 +224,23 @@ final class BackfillTest extends Scenario {
         assertThat(venue.ackOf(order)).isNotNull();
     }
 
+    @Test
+    void meanwhileEveryNoteSaysWhatIsLacking() {
+        emptyAndSlowItsBackfill(south);
+        restartWith(west, FakeDisk::wipe);
+        awaitJumpAndSlowTheBackfill(west);
+        world.runFor(SECOND);
+
+        north.losePower();
+        world.runFor(2 * SECOND);
+        assertThat(south.replica().note()).contains("has the older events", "Bring back north");
+
+        restartWith(north, FakeDisk::wipe);
+        world.runFor(SECOND);
+        assertThat(venue.replicas)
+                .allSatisfy(each -> assertThat(each.replica().note()).contains("has the older events"));
+    }
+
     private void leaveWestWithAnEmptySouth() {
         trade(north, 6000);
         world.runFor(SECOND);

@@ -57,7 +57,7 @@ final class FormerTenant {
                 .filter(node -> node.site() == site)
                 .forEach(node -> cluster.kill(node.name()));
         moveInVenueFile();
-        SiteReplacement.carryOut(new Succession(Set.of(site), List.of(), Map.of()), paths.venueFile());
+        SiteReplacement.carryOut(new Succession(Set.of(site), List.of(), Map.of()), paths.venueFile(), led -> {});
         cluster.giveUp(engine.name(), alias());
         // A relay reads its targets once.
         cluster.folder().links().stream().filter(link -> link.joins(site)).forEach(link -> cluster.kill(link.name()));

@@ -36,6 +36,10 @@ public final class HandoverCommand implements Runnable {
 
     private void handOver(Venue venue, int id, Effects effects) {
         ShardState state = new ShardOperator(venue, id).handOver(to, effects);
-        spec.commandLine().getOut().println("Shard " + id + " is led by " + to + " in epoch " + state.epoch() + ".");
+        spec.commandLine().getOut().println(describe(state));
+    }
+
+    static String describe(ShardState led) {
+        return "Shard " + led.id() + " is led by " + led.primary() + " in epoch " + led.epoch() + ".";
     }
 }

@@ -65,9 +65,9 @@ public final class SiteCommand {
                                 : "replace one site at a time, or add --lost if their disks are gone for good");
             }
             var succession = new Succession(sites, only, hosts());
-            Venue after = SiteReplacement.carryOut(succession, file);
-
             PrintWriter out = spec.commandLine().getOut();
+            Venue after = SiteReplacement.carryOut(succession, file, led -> out.println(HandoverCommand.describe(led)));
+
             List<String> nodes = new Succession(sites, only, Map.of()).nodesIn(after);
             nodes.forEach(
                     name -> out.println("Wrote " + VenueFolder.beside(file).credentialsOf(name) + "."));

@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A private folder that gets its name only once it is whole and on disk. Closing it any sooner deletes it. */
@@ -54,14 +55,17 @@ final class DraftFolder implements AutoCloseable {
         return new DraftFolder(name, false, sources);
     }
 
-    /** Also takes an empty folder. That may be a mount point, so the draft is made inside it, and its contents move up. */
-    static DraftFolder newOrEmpty(Path name, Collection<Path> sources) throws IOException {
+    /**
+     * Also takes a folder that is empty but for names that it {@code mayHold}. That may be a mount point, so the draft is made
+     * inside it, and its contents move up.
+     */
+    static DraftFolder newOrEmpty(Path name, Collection<Path> sources, Predicate<String> mayHold) throws IOException {
         Path folder = name.toAbsolutePath().normalize();
         if (!Files.isDirectory(folder)) {
             return named(name, sources);
         }
         for (Path inside : contentsOf(folder)) {
-            if (!inside.endsWith(OF_A_NEW_FILE_SYSTEM)) {
+            if (!inside.endsWith(OF_A_NEW_FILE_SYSTEM) && !mayHold.test(String.valueOf(inside.getFileName()))) {
                 throw new IllegalArgumentException(
                         name + " is there already, and holds " + inside.getFileName() + "; give a new or empty folder");
             }

@@ -4,6 +4,8 @@ import halyard.journal.StoredJournal;
 import halyard.orders.Site;
 import halyard.runtime.FileDisk;
 import halyard.runtime.FolderTree;
+import halyard.venue.EngineNode;
+import halyard.venue.VenueFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -13,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +54,16 @@ public final class Restore {
         return into(target, null, notes);
     }
 
-    /** The same for any site, since all have the same journal and events. */
+    /**
+     * The same for any site, since all have the same journal and events. Its engines may split the shards in another way, so a
+     * folder that is named for one of them gets only that one's, and may have others from an earlier restore.
+     */
     public List<Verifier.Report> into(Path target, @Nullable Site site, Consumer<String> notes) throws IOException {
-        try (var draft = DraftFolder.newOrEmpty(target, backupsById.values())) {
+        List<Manifest.Shard> shards = site == null ? manifest.shards() : shardsOfEngineAt(target, site, notes);
+        Predicate<String> mayHold = name -> site != null && isLeftByRestoreOfOthers(name, shards);
+        try (var draft = DraftFolder.newOrEmpty(target, backupsById.values(), mayHold)) {
             List<Verifier.Report> reports = assemble(
+                    shards,
                     draft.path,
                     (source, file) -> {
                         try (var from = new ReadOnlyDisk(parentOf(source))) {
@@ -65,13 +75,14 @@ public final class Restore {
                         }
                     },
                     flaw -> notes.accept(flaw + ". It is left out, and the engine will rebuild it."));
-            for (Manifest.Shard shard : manifest.shards()) {
+            for (Manifest.Shard shard : shards) {
                 if (site != null && site.ordinal() != shard.owner().site()) {
                     Path journal = replicaIn(draft.path, shard).folder().resolve("journal");
                     StoredJournal.giveCopyTo(new FileDisk(journal), shard.owner(), site);
                 }
             }
-            if (Files.exists(latest.resolve(DraftFolder.VENUE_FILE))) {
+            if (Files.exists(latest.resolve(DraftFolder.VENUE_FILE))
+                    && !Files.exists(target.resolve(DraftFolder.VENUE_FILE))) {
                 draft.addVenueFile(latest.resolve(DraftFolder.VENUE_FILE));
             }
             draft.finish();
@@ -85,6 +96,7 @@ public final class Restore {
         try {
             var flaws = new ArrayList<String>();
             List<Verifier.Report> reports = assemble(
+                    manifest.shards(),
                     links,
                     (source, file) -> {
                         Files.createDirectories(parentOf(file));
@@ -107,10 +119,44 @@ public final class Restore {
         void place(Path source, Path file) throws IOException;
     }
 
-    private List<Verifier.Report> assemble(Path dataFolder, Placer placer, Consumer<String> indexFlaws)
+    /** Goes by the backup's venue file. A folder with any other name gets them all. */
+    private List<Manifest.Shard> shardsOfEngineAt(Path target, Site site, Consumer<String> notes) {
+        Path venueFile = latest.resolve(DraftFolder.VENUE_FILE);
+        Optional<EngineNode> engine = !Files.exists(venueFile)
+                ? Optional.empty()
+                : VenueFile.read(venueFile).engines().stream()
+                        .filter(node -> node.site() == site
+                                && target.toAbsolutePath().normalize().endsWith(node.name()))
+                        .findAny();
+        var shards = new ArrayList<Manifest.Shard>();
+        for (Manifest.Shard shard : manifest.shards()) {
+            int number = shard.owner().shard();
+            if (engine.isEmpty() || engine.get().shards().contains(number)) {
+                shards.add(shard);
+            } else {
+                notes.accept("Shard " + number + " is left out, since the backup's venue file doesn't give it to "
+                        + engine.get().name() + ".");
+            }
+        }
+        if (shards.isEmpty()) {
+            throw new IllegalArgumentException(latest + " has none of the shards of " + target.getFileName());
+        }
+        return shards;
+    }
+
+    private static boolean isLeftByRestoreOfOthers(String name, List<Manifest.Shard> shards) {
+        return name.equals(DraftFolder.VENUE_FILE)
+                || (name.matches("shard-[0-9]+")
+                        && shards.stream()
+                                .noneMatch(shard ->
+                                        name.equals("shard-" + shard.owner().shard())));
+    }
+
+    private List<Verifier.Report> assemble(
+            List<Manifest.Shard> shards, Path dataFolder, Placer placer, Consumer<String> indexFlaws)
             throws IOException {
         var reports = new ArrayList<Verifier.Report>();
-        for (Manifest.Shard shard : manifest.shards()) {
+        for (Manifest.Shard shard : shards) {
             Replica copy = replicaIn(dataFolder, shard);
             placeFiles(shard, copy, placer, indexFlaws);
             trimIndex(shard, copy, indexFlaws);

@@ -22,6 +22,13 @@ public record ShardState(int id, int epoch, @Nullable Site primary, List<Replica
         return replicas.get(site.ordinal());
     }
 
+    /** Whether a backup hears a primary that gave no answer here. */
+    public boolean hasPrimaryOutOfReach() {
+        return primary == null
+                && replica(Site.owning(epoch)).phase() == Standing.UNREACHABLE
+                && replicas.stream().anyMatch(each -> each.phase() == Standing.BACKUP && each.epoch() == epoch);
+    }
+
     /** The furthest that any replica has matched. */
     public long position() {
         return replicas.stream().mapToLong(ReplicaState::position).max().orElse(0);

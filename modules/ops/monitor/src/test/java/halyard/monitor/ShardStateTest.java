@@ -21,6 +21,19 @@ class ShardStateTest {
                 .isNull();
     }
 
+    @Test
+    void aPrimaryThatOnlyItsBackupsHearIsOutOfReachAndNotGone() {
+        ReplicaState north = ReplicaState.unreachable(Site.NORTH, "another address");
+        ReplicaState west = replica(Site.WEST, Standing.SEEKING, 3);
+
+        assertThat(ShardState.of(0, List.of(north, replica(Site.SOUTH, Standing.BACKUP, 3), west))
+                        .hasPrimaryOutOfReach())
+                .isTrue();
+        assertThat(ShardState.of(0, List.of(north, replica(Site.SOUTH, Standing.SEEKING, 3), west))
+                        .hasPrimaryOutOfReach())
+                .isFalse();
+    }
+
     private static ReplicaState replica(Site site, Standing phase, int epoch) {
         return new ReplicaState(site, phase, epoch, 1, 0, 0, 0, 0, 0, 0, 0, false, null, null, "");
     }
