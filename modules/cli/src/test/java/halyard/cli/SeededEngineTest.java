@@ -25,7 +25,8 @@ class SeededEngineTest {
         Files.writeString(venueFile, withWestSplit(whole, 0, 1));
         journal("restore", backup, "--as", "west", "--to", data).succeeds();
         assertThat(data.resolve("shard-1")).doesNotExist();
-        assertThat(journal("restore", backup, "--as", "west", "--to", data).err()).contains("holds shard-0");
+        assertThat(journal("restore", backup, "--as", "west", "--to", data).err())
+                .contains("holds shard-0");
 
         Files.writeString(venueFile, withWestSplit(whole, 1, 0));
         journal("restore", backup, "--as", "west", "--to", data).succeeds();

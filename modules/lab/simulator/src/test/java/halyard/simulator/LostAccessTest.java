@@ -1,5 +1,6 @@
 package halyard.simulator;
 
+import static halyard.simulator.SimulatedVenue.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.events.EventKind;
@@ -10,6 +11,7 @@ import halyard.orders.Revocation;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.Firm;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -45,7 +47,7 @@ final class LostAccessTest extends MarketScenario {
 
         sendAsTheCutEnds(i -> caller.post("", order("late-" + i) + ", 'session': " + SessionKey.FIRST_FOR_NAMES));
 
-        HistoryReader.read(venue, 0, event -> assertThat(event.kind).isNotEqualTo(EventKind.ACTION));
+        assertThatNoActionIsSequenced();
     }
 
     @Test
@@ -91,6 +93,33 @@ final class LostAccessTest extends MarketScenario {
         });
 
         assertThat(position()).isEqualTo(position);
+    }
+
+    /** South has the revocation on its disk, but North is lost before it can say that it is final. */
+    @Test
+    void aNewPrimaryObeysARevocationThatItHasYetToMatch() {
+        TextCaller caller = callWest();
+        caller.get("/v1/orders");
+        run(500);
+        SimulatedReplica north = venue.replica(Site.NORTH, 0);
+        north.loop().setWorkerLatency("sync", 20 * MS, 20 * MS);
+        network.block(NORTH, WEST);
+        world.after(10 * MS, () -> network.block(NORTH, Site.SOUTH.ordinal()));
+        revoke();
+        north.losePower();
+        venue.replica(Site.WEST, 0).loop().setWorkerLatency("sync", 30 * MS, 30 * MS);
+        venue.replica(Site.SOUTH, 0).loop().setWorkerLatency("sync", 30 * MS, 30 * MS);
+
+        for (int i = 0; i < 400; i++) {
+            caller.post("", order("late-" + i));
+            run(2);
+        }
+        assertThat(venue.replica(Site.SOUTH, 0).isIn(Phase.PRIMARY)).isTrue();
+        north.startIfDown();
+        network.heal();
+        run(2000);
+
+        assertThatNoActionIsSequenced();
     }
 
     @Test
@@ -144,6 +173,10 @@ final class LostAccessTest extends MarketScenario {
         run(2000);
     }
 
+    private void assertThatNoActionIsSequenced() {
+        HistoryReader.read(venue, 0, event -> assertThat(event.kind).isNotEqualTo(EventKind.ACTION));
+    }
+
     private long position() {
         return venue.replica(Site.NORTH, 0).replica().position();
     }
@@ -153,7 +186,7 @@ final class LostAccessTest extends MarketScenario {
                 venue,
                 venue.replica(Site.NORTH, 0),
                 List.of(Revocation.of(Firm.digestOf(SimulatedVenue.KEY))),
-                objection -> isRevoked = true);
+                objection -> isRevoked = objection.isEmpty());
         venue.await("the revocation", SimulatedVenue.SECOND, () -> isRevoked);
     }
 }

@@ -1,6 +1,9 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.Control;
+import halyard.orders.DirectoryChange;
 import halyard.orders.DirectoryMark;
+import halyard.orders.Revocation;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -12,6 +15,15 @@ public final class AccessLosses {
     public void set(Map<Integer, DirectoryMark> latest) {
         lastByFirm.clear();
         lastByFirm.putAll(latest);
+    }
+
+    /** A key that is added again changes its role. */
+    static boolean mayFollowFrom(Control control) {
+        return control instanceof Revocation
+                || (control instanceof DirectoryChange change
+                        && (change.edit() instanceof DirectoryChange.RemoveKey
+                                || change.edit() instanceof DirectoryChange.Withdraw
+                                || change.edit() instanceof DirectoryChange.AddKey));
     }
 
     boolean areKnownAt(DirectoryMark heeded, int firm) {

@@ -55,6 +55,9 @@ public final class Sequencer {
     private long idsKnownUpTo;
     private long inheritedMicros;
     private long uncountedMicros;
+    /** Of the last inherited batch that takes a key or an account away. Only the matcher can tell from whom. */
+    private long lastLossOffset;
+
     private int attemptsInBatch;
     private long writesBegun;
     private long clockNs;
@@ -174,6 +177,7 @@ public final class Sequencer {
         if (state == State.AWAITING_START && start != null) {
             state = State.INHERITING;
             idsKnownUpTo = start.journalOffset();
+            lastLossOffset = -1;
             position = start.position();
             featureLevel = start.featureLevel();
             inheritedMicros = start.journalMicros();
@@ -381,12 +385,16 @@ public final class Sequencer {
             idsKnownUpTo += length;
             unmatched.add(idsKnownUpTo, 0, ids.nextNumber(), loop.nanoTime());
         }
-        state = State.RENEWING_BANDS;
+        if (matcher.offset() > lastLossOffset) {
+            state = State.RENEWING_BANDS;
+        }
     }
 
     private void inheritEntry() {
         if (Control.isNext(inherited)) {
-            note(Control.read(inherited), idsKnownUpTo);
+            Control control = Control.read(inherited);
+            lastLossOffset = AccessLosses.mayFollowFrom(control) ? idsKnownUpTo : lastLossOffset;
+            note(control, idsKnownUpTo);
             return;
         }
         inheritedAction.read(inherited);
