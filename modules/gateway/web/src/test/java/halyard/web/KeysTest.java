@@ -14,6 +14,7 @@ import halyard.venue.Venue;
 import halyard.venue.VenueFile;
 import halyard.web.net.Peers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,13 +44,9 @@ class KeysTest extends VenueTest {
         }
 
         venue.edit(Firm.digestOf("key-1"), Firm.digestOf("new-1"));
-        TestVenue.await(() -> new Caller(west, "new-1").get("/v1/venue").status() != 401);
 
-        // A caller's pooled connection may already count for another firm.
-        try (var fresh = new RawSocket(west)) {
-            String request = get("/v1/venue").replace("key-1", "new-1");
-            assertThat(fresh.write(request).response()).startsWith("HTTP/1.1 200");
-        }
+        // The port's thread frees the places a moment after the new key is known.
+        TestVenue.await(() -> isServedOnANewConnection(west, "new-1"));
         assertThat(sockets.get(0).write(get("/v1/instruments")).response()).startsWith("HTTP/1.1 401");
         for (RawSocket socket : sockets) {
             socket.close();
@@ -129,6 +126,16 @@ class KeysTest extends VenueTest {
         try (var stream = new Stream(reader.address())) {
             stream.send("{'type':'logon','key':'reads','session':1}");
             assertHas(stream.next(), "{'type':'close','cause':'bad_key'}");
+        }
+    }
+
+    private static boolean isServedOnANewConnection(Address gateway, String key) {
+        try (var fresh = new RawSocket(gateway)) {
+            return fresh.write(get("/v1/venue").replace("key-1", key))
+                    .response()
+                    .startsWith("HTTP/1.1 200");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }
