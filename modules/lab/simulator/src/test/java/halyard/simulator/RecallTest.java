@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * North is frozen with West's pledge, and its keeper runs on but can't reach West. If the shard went on without North now, those
@@ -47,9 +48,13 @@ final class RecallTest extends PledgeScenario {
         joinKeeperOf(west);
     }
 
-    @Test
-    void andWaitsUntilEachHasForgotten() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andWaitsUntilEachHasForgotten(boolean isFolderEmptied) {
         haltBesideSouth(Giver.REBOOTS);
+        if (isFolderEmptied) {
+            rebootEmpty(west);
+        }
         joinKeeperOf(west);
         world.runFor(2 * SECOND);
         keeper.loop().pause();
