@@ -3,6 +3,7 @@ package halyard.simulator;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,19 @@ final class FixMarksTest extends FixScenario {
         assertThat(live.isLoggedOut()).isFalse();
         assertThat(live.clientIds()).containsExactly("confirmed", "owed");
         assertThat(replayedAt(Site.WEST)).containsExactly("owed");
+    }
+
+    @Test
+    @KnownBug("fix-resend-request-loses-fills")
+    void aVeryLateRejectThatIsLostWithItsConnectionCountsToo() {
+        FixReader reader = speak(logOn(Site.NORTH, ""));
+        report("rejected", 0);
+        pass(REVOCABLE_MS);
+        venue.gateway(Site.NORTH).loop().kill();
+        reader.rejectLastReport();
+        speaking.clear();
+
+        assertThat(replayedAt(Site.SOUTH)).contains("rejected");
     }
 
     @Test
