@@ -9,9 +9,11 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [replication](replication.md) | Offsets, one status message, recovery and the operator's override. |
 | [takeover](takeover.md) | Losing a site in one round trip to West, a standby far behind, and three wrong answers around overrides. |
 | [lagging-standby](lagging-standby.md) | Filling a standby that is far behind, and feeding it around a slow link. |
+| [slow-links](slow-links.md) | Bytes are progress, and waits grow with the round trip. |
 | [witness](witness.md) | Restarting a process while another site is away. |
 | [pledges](pledges.md) | Rebooting, or changing a disk, while another site is away. |
 | [seats](seats.md) | Keeping a replaced site out, whatever a venue file says. |
+| [accepted-risks](accepted-risks.md) | Older events with one copy, overrides, and bad memory. |
 | [slow-parts](slow-parts.md) | Elections on slow disks, and reaching an engine that was frozen. |
 | [storage](storage.md) | The journal and checkpoints. |
 | [format-6](format-6.md) | Feature levels, the room left for steps and order terms, and what version 3 of the protocol still gets. |
@@ -36,7 +38,9 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [directory](directory.md) | Firms, accounts, keys and listings as numbered changes, in place of copied files. |
 | [http](http.md) | Requests and streams in JSON, over the gateway's core. |
 | [fix](fix.md) | A FIX session that resumes in another site. |
+| [revocable-reports](revocable-reports.md) | A FIX reject that is lost with its connection. |
 | [absence](absence.md) | When a session with cancel-on-disconnect was last there. |
+| [seen-guards](seen-guards.md) | A request for cancel-on-disconnect covers what it has seen. |
 | [generations](generations.md) | Numbered connections, and presence, fences and disconnects at no cost for each session. |
 | [one holder](one-holder.md) | One journaled number says who holds a session, in place of fences, ages and dates. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The spike and a crowd, timed against release 0.3.0. |

@@ -72,6 +72,9 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A chain is called ambiguous if more than 8 of its failed links are resent elsewhere](long-resend-hides-its-link.md) †
 - [A chain was called ambiguous if a lookup took one of its links for an order](lookup-takes-link-for-order.md)
 - [A refused copy of a replace can lead a cancel to a later order](refused-copy-cancels-reused-id.md)
+- [A cancel was acked, and an order that had been resent stayed open](cancel-misses-resent-order.md)
+- [A cancel behind a rejected replace was ambiguous if the order had come over HTTP](http-order-chain-is-ambiguous.md)
+- [A Python program resubmitted an order, and its cancel then missed it](python-resubmission-breaks-chain.md)
 
 ## Firms, keys and listings from copied files
 
@@ -140,6 +143,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A venue file that couldn't be edited kept a key from being revoked](uneditable-file-keeps-key.md)
 - [The test of the limit on requests without a key failed on a busy machine](keyless-limit-test-timed-the-machine.md)
 - [A key that was revoked in a cut still read acks and fills, by resending IDs](revoked-key-reads-by-resending.md)
+- [A change to the directory that came back after a cut had no row](returned-directory-change-has-no-row.md)
 
 ## The order of a session's actions, and who holds it
 
@@ -204,6 +208,10 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A logon at a gateway that had just paused kept the old grace period](paused-logon-keeps-old-grace.md) †
 - [In a cut, a program's grace period outlasted its successor's](earlier-owed-period-beats-later.md) †
 - [A request from a cut cancels a later sharer's orders](owed-guard-cancels-later-sharer.md) †
+- [A logon from a cut took the orders of the session's connected holder](cut-off-logon-cancels-later-holders-orders.md)
+- [A dead client's guard came back, and took its successor's orders](left-sharer-cancels-successors-orders.md)
+- [A closed sharer's late order ended a guard that had been confirmed since](order-in-doubt-ends-guard.md)
+- [A sharer's cancel-on-disconnect was dropped](sharers-guard-is-dropped.md)
 
 ## Answers that name no request
 
@@ -287,6 +295,9 @@ Seven families outlived every patch, and ended only when their design was replac
 - ["From now" included reports from before the logon](from-now-trails.md)
 - [A session with no cursor could be given one from before its logon](shared-start-gives-early-cursor.md) †
 - [After a heal, a crowd's searches for their starts held a gateway up for 10 s](start-searches-hold-cancels.md) †
+- [A fill that was rejected with a long Text never came again](long-reject-loses-fill.md)
+- [The first requests of a new series of FIX numbers were never asked for](new-numbers-hide-first-requests.md)
+- [A FIX receipt confirmed a question that had no answer yet](receipt-confirms-unanswered-question.md)
 
 ## Deadlines and late answers
 
@@ -308,6 +319,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A gateway's short pauses pushed its answers past 2 s](short-pauses-delay-answers.md)
 - [An attempt on a link that had stalled was left open for over 2 s](stalled-link-answers-late.md)
 - [A mass cancel that came with a WebSocket's logon was answered after 2.2 s](ws-mass-cancel-answered-late.md)
+- [A FIX order stamped on a whole second could enter the market 2 s late](whole-second-order-enters-late.md)
+- [A wrong BodyLength swallowed the cancels behind it](wrong-body-length-swallows-cancels.md)
 
 ## Bounds and fairness
 
@@ -434,6 +447,19 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A start on an older folder wrote over the latest one's last entries](older-copy-overwrites-log.md)
 - [A shard that `resume` began again empty ran at level 6](resumed-shard-falls-to-level-6.md)
 - [A wrong claim on the log kept a shard halted after its folders returned](former-folder-takes-claim.md) †
+- [A backup called a replaced end of the journal final](backup-calls-replaced-end-final.md)
+- [A checkpoint's copy never ended on a slow link](checkpoint-copy-never-ends.md)
+- [A gateway's stall of a second voided the pledge that it kept](gateway-stall-voids-pledge.md)
+- [A lagging site's gateways took the bandwidth that acks waited for](gateways-crowd-out-a-backlog.md)
+- [With one site's disk hung, a reboot in another halted the shard](hung-disk-gets-no-pledge.md)
+- [Open: two sound sites halt if a pledge's holder and its keeper's machine are lost together](lost-keeper-halts-two-sites.md)
+- [A site was lost while West was behind on a slow link, and trading never resumed](narrow-link-never-catches-up.md)
+- [No primary lasted over a long or lossy link](no-primary-over-a-long-link.md)
+- [The steps for a recovery didn't say that it can undo the end of a day](recovery-steps-omit-end-of-day.md)
+- [A shard was handed to a replica whose data disk was slow](slow-data-disk-gets-shard-back.md)
+- [West was lost while South was behind on a slow link, and South threw away what it was sent](slow-near-link-discards-backlog.md)
+- [A `resume` from a stale venue file accepted a former tenant](stale-file-resumes-with-former-tenant.md)
+- [A keeper's namesake freed a pledge that the keeper could still seal](two-keepers-lose-acks.md)
 
 ## Offline tools that judge whether a folder is current
 
@@ -493,6 +519,17 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A client of 0.2.0 had no sign of a bust](bust-untold-to-released-clients.md)
 - [A bust could undo the neighbouring trade](bust-counts-fills-from-one.md)
 - [Python called a recovering venue overloaded](python-hides-recovering.md) †
+- [The example market maker ignored busts](example-maker-ignores-busts.md)
+- [The loader gave its key to the host's HTTP proxy](loader-gives-key-to-proxy.md)
+- [The loader held back freezing, and failed in ordinary databases](loader-stops-freezing.md)
+- [A database's DateStyle stopped the loader at a cut](loader-stuck-at-cut-by-datestyle.md)
+- [A flow's IDs that were saved with an exponent were misread in silence](match-misses-cancels-of-long-ids.md)
+- [The Java client couldn't connect where Netty may not use Unsafe](no-unsafe-stops-java-client.md)
+- [After a restore, the loader forgot where it had started](older-backup-moves-loaders-start.md)
+- [A stored order kept a limit that a replace had lifted](orders-keep-lifted-limit.md)
+- [Behind a pooler, two loaders stored fills twice](pooled-loaders-double-positions.md)
+- [A database that stalled for 10 s ended the loader](stalled-database-ends-loader.md)
+- [Fills that stood were listed as void](standing-fills-listed-as-void.md)
 
 ## Auctions and prices
 
@@ -511,6 +548,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A takeover during `auction uncross` traded through the circuit breaker](takeover-uncrosses-twice.md)
 - [The upgrade from 0.2.0 forgot every last price](upgrade-forgets-last-price.md)
 - [Auction commands changed an instrument that only the operator's file had](auction-changes-unlisted.md)
+- [`journal controls` listed a closing price that was never set](controls-list-unmade-closing-price.md)
 
 ## Clocks
 
@@ -533,6 +571,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A shard misdated what it couldn't hear while two sites' clocks were set](clock-set-while-unheard.md) †
 - [After fast clocks were set right, a replaced FIX connection could confirm fills](future-logon-hides-takeover.md) †
 - [A status that was held up could make one slow clock the shard's](late-status-seconds-slow-clock.md) †
+- [The upgrade from 0.4.0 brought back a freeze that had ended](upgrade-revives-ended-freeze.md)
 
 ## Feeds and streams
 
@@ -554,6 +593,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A quiet stream came seconds late through ordinary HTTP clients](unchunked-stream-comes-late.md)
 - [Every primary dropped every feed node's link, many times a second](primaries-drop-every-feed-node.md) †
 - [A snapshot showed a call's phase before the feed did](snapshot-ahead-of-feed-phase.md)
+- [The console showed a cut-off site's old book as live](console-shows-old-book-as-live.md)
+- [A stream of trades lacked 200 after a reconnect, and showed no gap](reconnected-viewer-sees-no-gap.md)
 
 ## Busts and cuts
 
@@ -579,6 +620,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [After a sweep of 100 fills was busted, the ticker had no last price](busted-sweep-empties-ticker.md)
 - [An `upgrade --finish` that was stopped could leave a busted price for good](stopped-finish-keeps-busted-price.md)
 - [On a withdrawn account, drop copies and pages of fills could part a fill from its bust](withdrawn-account-hides-bust.md) †
+- [A session was never told of the bust of a fill that 0.4.0 withheld](bust-of-withheld-fill-untold.md)
 
 ## Quotes and terms
 
@@ -643,6 +685,10 @@ Seven families outlived every patch, and ended only when their design was replac
 - [An order that another session had cancelled kept a library from its open one](cancel-elsewhere-leaves-stake.md) †
 - [The Java library resent a mass cancel behind the orders that had followed it](java-resends-mass-cancel-last.md) †
 - [A library called its own resend of a risk change or mass cancel a repeat](own-resend-called-repeat.md)
+- [The Java client said "not sequenced" of an order that had traded](java-calls-sequenced-order-lost.md)
+- [A Java mass cancel of some accounts went to all of them](mass-cancel-drops-its-range.md)
+- [A Python risk change could undo a later one](python-risk-change-sent-late.md)
+- [The Python client saved after a feed's listener had raised](python-saves-after-feed-listener-fails.md)
 
 ## Single causes
 
