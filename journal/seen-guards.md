@@ -40,7 +40,8 @@ An exhaustive search of these rules, for two gateways and three connections, hel
 | A quote keeps a side. | The side takes the quote's tie. No side is kept while any sweep of its session runs. |
 | Every connection is named again after a takeover. | That is no request, and journals nothing. Nor does a renewal that changes nothing. |
 
-`GuardSearchTest` plays random stories with all of these, and `GuardPromises` judges them by what clients did and heard. A third begin at level 8. `GuardAudit` checks each disconnect's scope in every seed of the simulator.
+`GuardSearchTest` plays random stories with all of these, and `GuardPromises` judges them by what clients did and heard. A third begin at level 8. It found nothing in 460 stories, but is weak on stale requests: without the rule Period, 60 of them still pass, and only `SeenGuardTest` fails.
+`GuardAudit` checks each disconnect's scope in every seed of the simulator.
 
 ## A request that another shard has
 
@@ -54,7 +55,14 @@ The offer names position 0. That is the stalest form of the request, so the rule
 
 ## Cost
 
-COSTS
+`halyard costs` against the commit before, once for each flow and on a busy machine, where a change under 10% is noise. These are ratios of CPU time for a plain order:
+
+| flow | gateway | sequencer | standby | matcher | indexer | a gateway's turn | a crew's turn |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| quotes | 1.01 | 1.01 | 1.03 | 0.99 | 1.08 | 1.04 | 1.05 |
+| trades | 1.03 | 1.01 | 1.05 | 1.00 | 0.99 | 0.99 | 1.05 |
+
+A plain order gains a test of one bit in the gateway, and a bit and one store in the matcher. Orders with the option were not measured.
 
 A tied order, or a connection's first on a shard, takes 2 more bytes in the journal and the history. A request is now an entry even if its period is in force. A session's row grows from 64 to 80 bytes, of which an order touches the same cache line as before.
 A client whose guard has ended waits for its own next message, and no longer for the next renewal.

@@ -10,4 +10,4 @@
 
 **Cost.** Feature level 9. See [the design](../seen-guards.md#cost).
 
-**Test.** `SeenGuardTest.aLogonThatAwaitsItsRankTakesNothingFromALaterHolder`, and `GuardSearchTest`.
+**Test.** `SeenGuardTest.aLogonThatAwaitsItsRankTakesNothingFromALaterHolder`, `UnrankedGuardTest` and `GuardSearchTest`.

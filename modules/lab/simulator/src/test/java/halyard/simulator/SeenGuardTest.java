@@ -43,6 +43,21 @@ final class SeenGuardTest extends PlainScenario {
     }
 
     @Test
+    void norDoAnothersLaterOrdersOutdateARequestFromACut() {
+        PlainClient busy = share(Site.SOUTH);
+        order(busy, "first");
+        overHttp("http");
+        PlainClient asker = share(Site.WEST);
+        cutOffWest();
+        guarded(asker).close();
+        order(busy, "second");
+
+        heal();
+
+        assertThat(cancelsHeardBy(busy)).containsExactly("http");
+    }
+
+    @Test
     void askingAgainCoversWhatHasComeSince() {
         PlainClient asker = guarded(share(Site.NORTH));
         PlainClient other = share(Site.SOUTH);
