@@ -74,7 +74,7 @@ final class StatusQuery extends AccountQuery {
             order.clientId.set(clientId);
             order.orderId = state.orderId();
             order.filledQuantity = state.filledQuantity();
-            order.mayBeUnindexed = state.mayBeUnindexed() == Bool.YES;
+            order.mayBeUnindexed = state.mayBeUnindexedRaw() == Bool.YES.value();
             order.readEnding(openOrder);
         }
         asker.client.onOrderStatus(request, state.position(), status, order);
