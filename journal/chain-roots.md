@@ -76,7 +76,7 @@ Both now follow one rule: **an amendment's ID means the order that it named, wha
 The first build kept a link whenever the root's ack was still to come. The restored audit caught that at seed 147: the order was another session's, the link had met it, and a request that named the link was called ambiguous.
 At seed 806 it caught a FIX order with an unsupported MinQty, whose corrected version passed for its resend. A flawed order's terms are no longer noted.
 
-The Python client can't compare terms for an earlier program's ID. A `new` with such an ID is taken for its resubmission, since the program has already called it an order.
+The Python client can't compare terms for an earlier program's ID. The first `new` with such an ID is taken for its resubmission, since the program has already called it an order. [Later ones are compared with that](bugs/python-named-id-matches-any-order.md).
 
 ## How it is checked
 

@@ -99,7 +99,7 @@ class Outbox:
     def on_ack(self, ack: Ack) -> None:
         """Any ack of its ID is a call's answer, on whichever connection it comes."""
         name = ack.account, ack.instrument.upper(), ack.client_id or ""
-        self._chains.on_ack(name, ack)
+        self._chains.on_ack(name, ack, self._line.has_generation())
         self._heard_up_to[ack.shard] = max(self._heard_up_to[ack.shard], ack.position)
         for call in list(self._by_name.get(name, ())):
             call.ack, call.state = ack, State.ACKED

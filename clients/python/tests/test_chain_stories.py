@@ -65,6 +65,8 @@ class ChainStoriesTest(CallingTest):
                     journal.is_halted = state == "halt"
                 case ["elsewhere", own]:
                     journal.sequence({"type": "new", "client_id": own})
+                    self.gateway.ack(own, account=account, origin="other", **journal.acks[own])
+                    await self.settle()
                 case ["new" | "other" as kind, own]:
                     await self.client.new(account, "X", "buy", 1, 4 if kind == "other" else 5, client_id=own)
                 case ["replace", own, named]:

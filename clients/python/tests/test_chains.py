@@ -10,6 +10,9 @@ from .scripted import until
 
 
 class ChainsTest(CallingTest):
+    async def other(self, client_id: str) -> Ack:
+        return await self.client.new(1, "X", "sell", 7, 9, client_id=client_id)
+
     async def assert_cancel_names(self, ref_id: str, first_id: str | None) -> None:
         await self.acked(self.cancel(ref_id, f"cancel-{len(self.gateway.requests)}"))
         request = self.gateway.requests[-1]
@@ -94,6 +97,64 @@ class ChainsTest(CallingTest):
         await ends
 
         await self.assert_cancel_names("b", "a")
+
+    async def test_but_not_once_its_id_has_gone_to_an_order_with_other_terms(self) -> None:
+        await self.refused(self.replace("a", "b"))
+        await self.refused(self.new("a"))
+        ends = await self.send(self.other("a"))
+        self.gateway.ack("a", attempt_tag=self.gateway.requests[-1]["attempt_tag"], origin="own")
+        await ends
+        await self.assert_cancel_names("b", None)
+
+        await self.acked(self.other("a"), repeat=True)
+        await self.assert_cancel_names("b", None)
+
+    async def test_unless_that_order_turns_out_to_be_a_repeat(self) -> None:
+        await self.refused(self.replace("a", "b"))
+        await self.refused(self.new("a"))
+        await self.acked(self.other("a"), repeat=True, attempt_tag=0)
+
+        await self.assert_cancel_names("b", "a")
+
+    async def test_of_two_unanswered_orders_with_one_id_a_chain_follows_only_its_own(self) -> None:
+        for first_id in ("a", None):
+            own = first_id or "lost"
+            ends = await self.send(self.new(own), self.replace(own, f"{own}1"), self.other(own))
+            self.answer(-2, "reject")
+            if not first_id:
+                self.answer(-3, "reject")
+            sequenced = self.gateway.requests[-3 if first_id else -1]
+            self.gateway.ack(own, attempt_tag=sequenced["attempt_tag"], origin="own")
+            await ends
+
+            await self.assert_cancel_names(f"{own}1", first_id)
+
+    async def test_a_failed_order_is_not_another_senders_but_may_be_an_earlier_programs(self) -> None:
+        for own, origin, first_id in (("a", "other", None), ("b", None, "b")):
+            await self.refused(self.new(own))
+            await self.refused(self.replace(own, f"{own}1"))
+            self.gateway.ack(own, attempt_tag=0, origin=origin)
+            await self.settle()
+            await self.refused(self.replace(own, f"{own}2"))
+
+            await self.assert_cancel_names(f"{own}1", first_id)
+            await self.assert_cancel_names(f"{own}2", own)
+
+    async def test_a_resend_may_spell_its_terms_in_another_way(self) -> None:
+        await self.refused(self.new("a"))
+        await self.refused(self.replace("a", "b"))
+        await self.acked(self.client.new(1, "X", "buy", "1.0", "1.00", client_id="a", self_trade="cancel_incoming"))
+
+        await self.assert_cancel_names("b", "a")
+
+    async def test_a_chain_outlasts_an_ack_that_names_another_of_its_failed_ids(self) -> None:
+        await self.refused(self.new("a"))
+        await self.refused(self.replace("a", "b"))
+        await self.refused(self.replace("b", "c"))
+        await self.acked(self.replace("c", "d"), outcome="refused_no_open_order", ref_id="b", order_id=0)
+        await self.acked(self.new("a"))
+
+        await self.assert_cancel_names("d", "a")
 
     async def test_a_ref_id_keeps_the_meaning_that_it_had_at_the_call(self) -> None:
         await self.refused(self.replace("a", "b"))
