@@ -64,7 +64,7 @@ The offer names position 0. That is the stalest form of the request, so the rule
 
 A plain order gains a test of one bit in the gateway, and a bit and one store in the matcher. Orders with the option were not measured.
 
-A tied order, or a connection's first on a shard, takes 2 more bytes in the journal and the history. A request is now an entry even if its period is in force. A session's row grows from 64 to 80 bytes, of which an order touches the same cache line as before.
+A tied order, or a connection's first on a shard, takes 2 more bytes in the journal and the history. A request is now an entry even if its period is in force. A session's row grows from 64 to 80 bytes, or 86 with its share of a page, of which an order touches the same cache line as before.
 A client whose guard has ended waits for its own next message, and no longer for the next renewal.
 
 ## What is left

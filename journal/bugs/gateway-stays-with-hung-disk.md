@@ -10,4 +10,4 @@
 
 **Cost.** That site's events come from another site for as long as the disk hangs, starting 2 to 4 s after it began.
 
-**Test.** `HungDiskTest`.
+**Test.** `UnreadablePastTest`.

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -45,8 +46,13 @@ class KeysTest extends VenueTest {
 
         venue.edit(Firm.digestOf("key-1"), Firm.digestOf("new-1"));
 
+        TestVenue.await(() -> new Caller(west, "new-1").get("/v1/venue").status() != 401);
+
         // The port's thread frees the places a moment after the new key is known.
-        TestVenue.await(() -> isServedOnANewConnection(west, "new-1"));
+        for (int tries = 1; !isServedOnANewConnection(west, "new-1"); tries++) {
+            assertThat(tries).isLessThan(50);
+            LockSupport.parkNanos(20_000_000);
+        }
         assertThat(sockets.get(0).write(get("/v1/instruments")).response()).startsWith("HTTP/1.1 401");
         for (RawSocket socket : sockets) {
             socket.close();

@@ -12,6 +12,7 @@ import halyard.orders.MassCancelResult;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,12 +48,14 @@ final class QuotePullTest extends MarketScenario {
             maker.core.submit(quote("later" + i, 2, 90), 100 + i);
             run(1);
         }
-        run(500);
-        // This small journal sheds a few of them in each of West's round trips, and the last may be among those.
-        maker.core.resubmit(quote("later599", 2, 90), 700);
-        maker.wake();
-        run(1000);
+        run(1500);
 
+        // This small journal sheds a few of them in each of West's round trips, and the last may be among those.
+        assertThat(IntStream.range(0, 600))
+                .allMatch(i -> maker.reports.contains("later" + i + " BID RESTED 500") != maker.wasRejected(100L + i));
+        if (maker.wasRejected(699L)) {
+            maker.send(quote("later599", 2, 90));
+        }
         assertThat(cancelledOf(maker)).containsExactly("earlier", "earlier");
         assertThat(maker.reports)
                 .filteredOn(report -> report.matches("later5[0-9]{2} BID RESTED 500"))

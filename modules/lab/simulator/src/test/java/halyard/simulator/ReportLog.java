@@ -26,8 +26,10 @@ import halyard.orders.StepKind;
 import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -41,6 +43,7 @@ final class ReportLog implements ClientListener, FeedListener {
     private final SimulatedVenue venue;
     private final FakeLoop loop;
     private final Map<Long, String> answers = new HashMap<>();
+    private final Set<Long> rejected = new HashSet<>();
     private long lastTag;
 
     ReportLog(SimulatedVenue venue, Site site, int session, Cursors from) {
@@ -60,6 +63,10 @@ final class ReportLog implements ClientListener, FeedListener {
         core.subscribe(Subscription.WHOLE_VENUE, this);
         loop.start(started -> core);
         venue.await("a logon", SimulatedVenue.SECOND, () -> core.isReady() && core.feedPosition(0) >= 0);
+    }
+
+    boolean wasRejected(long tag) {
+        return rejected.contains(tag);
     }
 
     void wake() {
@@ -104,6 +111,9 @@ final class ReportLog implements ClientListener, FeedListener {
     @Override
     public void onFailed(long tag, Action action, Failure failure) {
         answers.put(tag, failure.reason());
+        if (failure.kind() == Failure.Kind.REJECTED) {
+            rejected.add(tag);
+        }
     }
 
     @Override
