@@ -125,8 +125,8 @@ def _was_shed_unread(evidence: Evidence, bad: Attempt) -> bool:
     sent = (a for a in evidence.every_attempt() if a.sent.connection == bad.sent.connection)
     orders = [a for a in sent if a is bad or (_may_go_unread(evidence, a) and evidence.is_valid(a.action))]
     at = orders.index(bad)
-    return _was_shed(bad) and any(
-        good.answer and bad.answer and _was_shed(good) and abs(good.answer.time - bad.answer.time) < _ONE_READ_S
+    return _got_overload(bad) and any(
+        good.answer and bad.answer and _got_overload(good) and abs(good.answer.time - bad.answer.time) < _ONE_READ_S
         for good in orders[max(0, at - 1):at + 2] if good is not bad
     )
 
@@ -140,7 +140,7 @@ def refuses_rightly(evidence: Evidence) -> Violations:
         if misjudged and not _is_answered_by_its_lookup(evidence, attempt) and not _was_shed_unread(evidence, attempt):
             yield Promise.REFUSED, f"{attempt.sent} got {answer}"
         known = acked_at.get((attempt.sent.connection, key_of(attempt.action)), attempt.sent.time) < attempt.sent.time
-        if known and attempt.action.resubmission and isinstance(answer, Reject) and answer.cause == Cause.OVERLOAD:
+        if known and attempt.action.resubmission and _was_shed(evidence, attempt):
             yield Promise.ONCE, f"{attempt.sent} was shed without a lookup, by a gateway that had acked it"
 
 
@@ -163,9 +163,18 @@ def cancels_come_first(evidence: Evidence) -> Violations:
             yield Promise.CANCELS, f"{group}: {cancels} of {of_cancels} cancels shed, {orders} of {of_orders} orders"
 
 
-def _was_shed(attempt: Attempt) -> bool:
+def _got_overload(attempt: Attempt) -> bool:
     answer = attempt.answer.message if attempt.answer else None
     return isinstance(answer, Reject) and answer.cause == Cause.OVERLOAD
+
+
+def _was_shed(evidence: Evidence, attempt: Attempt) -> bool:
+    """A shed resubmission is answered Unknown. So is an attempt whose time is up, or whose primary is lost."""
+    if not (answer := attempt.answer) or not isinstance(answer.message, Unknown):
+        return _got_overload(attempt)
+    takeovers = [fault for fault in evidence.spans("fault") if fault[0] != "overload"] + evidence.spans("outage")
+    is_in_takeover = any(start <= answer.time and attempt.sent.time <= end for _, start, end in takeovers)
+    return not is_in_takeover and not _may_have_expired(evidence, attempt)
 
 
 def flooded(evidence: Evidence, kind: int) -> list[Attempt]:
@@ -182,14 +191,15 @@ def flood_shares(evidence: Evidence, among: Sequence[str] = EVERY_INTERFACE) -> 
     """How many of the audit's new orders were shed in floods, out of how many, and the same for the floods' actions."""
     orders = [attempt for attempt in flooded(evidence, Kind.NEW) if evidence.interface_of(attempt) in among]
     floods = [flood for _, flood in evidence.each(Flood)]
-    return sum(map(_was_shed, orders)), len(orders), sum(f.shed for f in floods), sum(f.offered for f in floods)
+    shed = sum(_was_shed(evidence, order) for order in orders)
+    return shed, len(orders), sum(f.shed for f in floods), sum(f.offered for f in floods)
 
 
-def _may_have_expired(evidence: Evidence, reduce: Attempt) -> bool:
+def _may_have_expired(evidence: Evidence, attempt: Attempt) -> bool:
     """Its second starts when the gateway last found the socket empty: before a pause, or what still waits there."""
-    assert reduce.answer
-    connection, sent = evidence.connections[reduce.sent.connection], reduce.sent.time
-    others = [other for other in evidence.every_attempt() if other.sent.connection == reduce.sent.connection]
+    assert attempt.answer
+    connection, sent = evidence.connections[attempt.sent.connection], attempt.sent.time
+    others = [other for other in evidence.every_attempt() if other.sent.connection == attempt.sent.connection]
     # An answer shows that all before its attempt has been read, however long their own answers take.
     read = max((other.sent.time for other in others if other.answer and other.answer.time < sent), default=-1)
     starts = [other.sent.time for other in others if other.sent.time > read]
@@ -197,11 +207,11 @@ def _may_have_expired(evidence: Evidence, reduce: Attempt) -> bool:
         start for subject, start, end in evidence.spans("paused")
         if subject in (connection.site, connection.gateway) and start <= sent <= end
     ]
-    return reduce.answer.time - min(starts) >= _LIFE_S
+    return attempt.answer.time - min(starts) >= _LIFE_S
 
 
 def overload_spares_the_quiet(evidence: Evidence) -> Violations:
-    for attempt in filter(_was_shed, evidence.every_attempt()):
+    for attempt in (each for each in evidence.every_attempt() if _was_shed(evidence, each)):
         kind = attempt.action.kind
         if kind == Kind.CANCEL or (kind == Kind.REDUCE and not _may_have_expired(evidence, attempt)):
             when = evidence.during(attempt.sent.time)

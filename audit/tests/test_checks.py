@@ -9,7 +9,7 @@ from audit import record
 from audit.evidence import Promise
 from audit.record import Entry, Flood, Span, Trial, Trouble
 from audit.verdict import judge
-from audit.wire import Cause, Close, Closing, Invalid, Kind, Outcome, Reject, Status, Unknown
+from audit.wire import Cause, Close, Closing, Invalid, Kind, Outcome, Reject, Status, Submit, Unknown
 
 from .story import BUY, SELL, story
 
@@ -222,6 +222,25 @@ class CheckTest(StoryTest):
 
     def test_a_cancel_never_expires(self) -> None:
         self.assertEqual(self.shed_after(1.5, Kind.CANCEL), {Promise.CANCELS})
+
+    def unknown_after(self, seconds: float, resubmission: Submit, *spans: Span) -> set[Promise]:
+        self.story = story()
+        self.add(5, resubmission._replace(request=100, resubmission=True), 1)
+        self.add(5 + seconds, Unknown(100), 1)
+        for span in spans:
+            self.add(7, span)
+        return self.broken()
+
+    def test_an_early_unknown_is_a_shed_unless_a_primary_may_be_lost(self) -> None:
+        cancel = SELL._replace(kind=Kind.CANCEL, client_id="late", ref_id="s")
+        for resubmission, promise in ((SELL, Promise.ONCE), (cancel, Promise.CANCELS)):
+            with self.subTest(promise):
+                self.assertEqual(self.unknown_after(0.99, resubmission), {promise})
+                self.assertEqual(self.unknown_after(0.1, resubmission, Span("fault", "overload", 4)), {promise})
+                self.assertEqual(self.unknown_after(0.1, resubmission, Span("fault", "isolate west", 6)), {promise})
+                self.assertEqual(self.unknown_after(1.01, resubmission), set())
+                self.assertEqual(self.unknown_after(0.1, resubmission, Span("fault", "isolate west", 4)), set())
+                self.assertEqual(self.unknown_after(0.1, resubmission, Span("outage", "", 4)), set())
 
     def test_a_reduce_ages_only_with_input_that_still_waits_on_its_connection(self) -> None:
         for connection, answered_at, broken in ((1, 5.5, False), (1, 4.9, True), (2, 5.5, True)):
