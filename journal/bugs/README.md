@@ -75,6 +75,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A cancel was acked, and an order that had been resent stayed open](cancel-misses-resent-order.md)
 - [A cancel behind a rejected replace was ambiguous if the order had come over HTTP](http-order-chain-is-ambiguous.md)
 - [A Python program resubmitted an order, and its cancel then missed it](python-resubmission-breaks-chain.md)
+- [A Python cancel missed a resent order behind three replaces](python-long-chain-loses-root.md)
 
 ## Firms, keys and listings from copied files
 
@@ -144,6 +145,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [The test of the limit on requests without a key failed on a busy machine](keyless-limit-test-timed-the-machine.md)
 - [A key that was revoked in a cut still read acks and fills, by resending IDs](revoked-key-reads-by-resending.md)
 - [A change to the directory that came back after a cut had no row](returned-directory-change-has-no-row.md)
+- [A new primary took a revoked key's orders](new-primary-misses-inherited-revocation.md)
+- [Requests that waited in a gateway outlived their key or their account](waiting-request-outlives-its-key.md)
 
 ## The order of a session's actions, and who holds it
 
@@ -212,6 +215,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A dead client's guard came back, and took its successor's orders](left-sharer-cancels-successors-orders.md)
 - [A closed sharer's late order ended a guard that had been confirmed since](order-in-doubt-ends-guard.md)
 - [A sharer's cancel-on-disconnect was dropped](sharers-guard-is-dropped.md)
+- [A Python cancel ended another sender's order](python-cancel-ends-sharers-order.md)
 
 ## Answers that name no request
 
@@ -366,6 +370,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [Repeats used up the rate limit](repeats-use-up-rate-limit.md)
 - [After a skip, orders past the rate limit were rejected late for good](skip-leaks-rate-loans.md)
 - [A replica kept a sighting for each millisecond that it had to catch up](early-sightings-have-no-limit.md) †
+- [At its limit of HTTP sessions, a firm could place orders but not mass-cancel](http-session-limit-refuses-mass-cancel.md)
 
 ## Replication, storage and disaster recovery
 
@@ -460,6 +465,9 @@ Seven families outlived every patch, and ended only when their design was replac
 - [West was lost while South was behind on a slow link, and South threw away what it was sent](slow-near-link-discards-backlog.md)
 - [A `resume` from a stale venue file accepted a former tenant](stale-file-resumes-with-former-tenant.md)
 - [A keeper's namesake freed a pledge that the keeper could still seal](two-keepers-lose-acks.md)
+- [After `site replace`, the old site's shards couldn't be handed over, halted or seen](replace-blocks-handover.md)
+- [`site replace` put out a replica that its shard needed](replacement-puts-out-needed-replica.md)
+- [An engine that was seeded from another site's backup couldn't be verified or backed up](seeded-engine-cannot-back-up.md)
 
 ## Offline tools that judge whether a folder is current
 
@@ -689,6 +697,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A Java mass cancel of some accounts went to all of them](mass-cancel-drops-its-range.md)
 - [A Python risk change could undo a later one](python-risk-change-sent-late.md)
 - [The Python client saved after a feed's listener had raised](python-saves-after-feed-listener-fails.md)
+- [A Python cancel ended another order that had been given a failed ID](python-named-id-matches-any-order.md)
+- [A Python cancel missed an order that was resent at 50.00 for 50](python-resend-compares-spelling.md)
 
 ## Single causes
 
@@ -792,3 +802,4 @@ Seven families outlived every patch, and ended only when their design was replac
 - [After a brief epoch, reports "from now" started before the logon](brief-epoch-starts-reports-early.md)
 - [A Python cancel missed its order while a replace's IDs were checked](cancel-passes-id-check.md) †
 - [The chain audit expected another connection to know an invalid replace](audit-expects-invalid-link.md)
+- [Beside one hung archive, an old cursor is closed as unreadable](hung-archive-fails-old-cursor.md)
