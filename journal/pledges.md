@@ -24,13 +24,14 @@ That word alone would halt the shard when Z dies as A returns. So a pledge has a
 | A bound replica *shuns* A: no status passes either way. | `theBoundDoNotVote`, `theBoundCountNoSyncs` | no-vote, no-sync |
 | Z takes a pledge only with the journal and the promise that R had when it was bound, and only from a link on which R has heard it. It holds it in its process alone. | `aHolderHasTheJournal`, `aHolderHasThePromises`, `noStragglingOffer` | check-journal, check-promise, take-once |
 | The witness keeps the pledge. | `aPledgeOutlastsItsProcess` | in-witness |
-| A keeper rules: *broken* frees R, and *sealed* lets a later life heal. A pledge heals only once it is sealed, and is then broken only for the last life that had it sealed. | `aSoftPledgeNeedsItsSeal`, `aKeeperRulesOnce`, `aSealedPledgeIsBrokenOnlyForItsHeir`, `aKeeperBreaksAPledge` | need-keeper, keeper-fence, same-keeper, break |
+| A keeper rules: *broken* frees R, and *sealed* lets a later life heal. A pledge heals only once it is sealed, and is then broken only for a life that [alone had it sealed](bugs/old-seal-heals-namesake.md). | `aSoftPledgeNeedsItsSeal`, `anEarlierSealCountsToo`, `aRefusalIsNoSeal`, `aKeeperRulesOnce`, `aSealedPledgeIsBrokenOnlyForItsHeir`, `aKeeperBreaksAPledge` | need-keeper, keeper-fence, same-keeper, break |
 | A keeper is [its machine's memory](bugs/two-keepers-lose-acks.md), and R's folder names it. | `onlyItsOwnKeeperRules`, `aNewProcessSealsNothingOld`, `aFolderNamesItsKeeper`, `aSupersededEngineStops`, `theBoundHaveTheirPledgeBrokenAndNotRecalled` | left out |
 | Before R goes on without Z, by an override or with another folder in Z's seat, [the keeper ends its term](bugs/outdated-keeper-seals-a-pledge.md). | `anOverrideAwaitsTheRecall`, `aRecallIsAnswered`, `aNewTenantAwaitsTheRecall`, `aNewTenantLetsGoOfNothing`, `aRecalledKeeperForgets` | left out |
 | A keeper seals nothing for a replica that knows of fewer overrides or tenancies than it does, and nothing old once it has stood still. | `noSealAfterAForgottenReplacement`, `noSealAfterAForgottenOverride`, `aKeeperThatStoodStillSealsNothing` | credentials |
 | A healed life is bound until Z lets go, or the keeper breaks the pledge for it. One that recovers from both peers has the pledge ended first. | `aHealedLifeIsBound`, `aHealedLifeCanHaveItsSealBroken`, `noLifeCountsWhileItsPledgeIsHeld` | born-pledged |
 | An election by all three counts only votes that still stand after the last has come. | `threeVotesAreRecounted` | fresh-vote |
 | A former tenant is neither heard nor sent to, and no pledge heals a new one. | `formerTenantIsNotHeard`, `formerTenantsLinkEndsAtOnce`, `noPledgeHealsANewTenant` | fence, fence-sends |
+| A holder that shuns R frees [only the life that it last heard](bugs/shunning-holder-frees-former-engine.md). | `aShunningHolderFreesOnlyTheLatestLife` | left out |
 | Only the holder confirms a pledged witness. | `onlyTheHolderConfirmsAPledgedWitness` | left out |
 | `resume` frees R only once its era has begun. | `anUnusedOverrideFreesNoPledge` | left out |
 
@@ -82,6 +83,13 @@ That model had one process for each name, and a keeper that heard of every new t
 | `pledged=1 faults=2 namesakes=1` | 8,729,279 | `heir`; `bound-break`; `superseded` | 7; 9; 13 |
 
 The last two rules were not in our first fix, and the model found both. With `wrong=1`, an operator's false word loses an ack in 5 steps.
+
+That model still took two things for granted: that a former engine stops even while it recovers, and that every message tells it of its namesake. Neither was true, and each hid a loss.
+
+| search | with every rule | a rule taken out | fails in |
+| --- | ---: | --- | ---: |
+| `pledged=1 faults=2 namesakes=1` | 22,601,082 states | [`sole-heir`](bugs/old-seal-heals-namesake.md) | 12 steps |
+| `pledged=1 pledges=2 faults=1 namesakes=1 entries=2` | 16,633,570 | [`names-life`](bugs/shunning-holder-frees-former-engine.md) | 8 |
 
 ### Why pledges stay
 
@@ -160,6 +168,7 @@ With the calls to `Pledges` taken out as the baseline, one run of `halyard costs
 - A pledge comes 1 s after A falls silent. A restart before that halts, as does one within a round trip of the last healing.
 - A restart that takes the keeper too halts. So does one of Z's process while R is down, or of R while Z still lacks its older events.
 - If Z is lost and A returns, the shard [halts](bugs/lost-keeper-halts-two-sites.md) if the keeper's machine went down within a second of Z, or while R was down.
+- It also halts if Z is lost within a trip of R's healing, and R had started more than once to heal.
 - A former holder and its keeper can lose acks if an operator has put both out and [both run on](bugs/outdated-keeper-seals-a-pledge.md#what-no-design-can-end).
 - While a restarted replica waits for its seal, a note can briefly say `halted` and advise `resume`.
 - A healed replica has forgotten A's life, so it can't confirm A's witness. If A's process has restarted too, A needs Z.

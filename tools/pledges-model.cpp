@@ -31,16 +31,16 @@ map<string, int> bounds = {{"faults", 1}, {"pledges", 1}, {"late", 0},  {"entrie
 int FAULTS, PLEDGES, LATE, ENTRIES, EPOCHS, MOVES, TENANTS, NAMESAKES, OVERRIDES, WRONG, HEEDS, ROAMS, PLEDGED;
 
 enum Rule { NONE, SHUN, CHECK_JOURNAL, CHECK_PROMISE, SEAL, IN_WITNESS, INHERIT, OWED, RECOUNT, HOLDER_CONFIRMS,
-            SAME_KEEPER, HEIR, SAME_TENANT, RECALL, SAME_RECALLED, OUTRUN, BOUND_BREAK, SUPERSEDED };
+            SAME_KEEPER, HEIR, SAME_TENANT, RECALL, SAME_RECALLED, OUTRUN, BOUND_BREAK, SUPERSEDED, SOLE_HEIR, NAMES_LIFE };
 const vector<string> RULES = {"", "shun", "check-journal", "check-promise", "seal", "in-witness", "inherit", "owed",
                               "recount", "holder-confirms", "same-keeper", "heir", "same-tenant", "recall",
-                              "same-recalled", "outrun", "bound-break", "superseded"};
+                              "same-recalled", "outrun", "bound-break", "superseded", "sole-heir", "names-life"};
 Rule removed = NONE;
 bool rule(Rule r) { return removed != r; }
 
 enum Role { BACKUP, CANDIDATE, PRIMARY };
 enum Other { NO_OTHER, LEFT_MACHINE, FORMER_TENANT, USED };
-const int OTHER = 3;
+const int OTHER = 3, SEVERAL_LIVES = 255;
 
 struct Node {
     u8 promised, tip, knowsOfTenant, out, outHolder;   // the disk
@@ -58,7 +58,7 @@ struct State {
     Node node[4];
     Message late;
     u8 parent[8], epochOf[8], entries; // journals form a tree, so one is named by its last entry; 0 is empty
-    u8 barred[4], heir[4], hasMoved[4];  // by pledge: whether its keeper seals it no more, and for which life it last did
+    u8 barred[4], heir[4], hasMoved[4];  // by pledge: whether its keeper seals it no more, and for which life it did
     u8 lives, acked, faults, pledges, other, otherSeat, isNamesake, keepersKnow, failed;
 };
 
@@ -135,7 +135,8 @@ bool hear(State &s, const Message &m) {
     Node &n = s.node[m.to];
     int peer = seat(s, m.from);
     if (s.late.kind && s.late.to == m.to && seat(s, s.late.from) == peer) s.late = {};
-    if (fences(s, m.to, m.from) || (m.to == OTHER && m.knowsOfTenant && heedsSuccessor(s))) return false;
+    bool hidesNamesake = s.isNamesake && m.kind == RELEASED && shuns(s.node[m.from], s.otherSeat) && !rule(NAMES_LIFE); // It sends no status.
+    if (fences(s, m.to, m.from) || (m.to == OTHER && m.knowsOfTenant && heedsSuccessor(s) && !hidesNamesake)) return false;
     if (awaitsRecall(s, n, m.from)) return false;
     if (m.knowsOfTenant && s.isNamesake) {
         if (!n.knowsOfTenant && rule(SUPERSEDED)) n.answered &= ~(1 << s.otherSeat);
@@ -157,6 +158,7 @@ Message deliver(State &s, const Message &m) {
     Node &n = s.node[m.to];
     int peer = seat(s, m.from), both = 7 & ~(1 << seat(s, m.to));
     bool isEcho = m.lifeHeard == n.life, isSuperseded = m.from == OTHER && n.knowsOfTenant && rule(SUPERSEDED);
+    if (s.isNamesake && m.to == s.otherSeat && !n.sound && !m.knowsOfTenant) isEcho = false; // The peer must have stored its run number.
     if (!n.sound && !n.claimed && isEcho && (m.kind == ANSWER || m.kind == APPEND || m.kind == VOTE)) n.owed[peer] = m.pledge;
     if (m.kind == VOTE && !m.sound) n.owed[peer] = 0;
     switch (m.kind) {
@@ -255,6 +257,15 @@ void giveSeatAway(State &s, int i) {
     spoil(s, i, 0);
 }
 
+// An engine that still recovers doesn't stop for its namesake. It takes a later run number, and the other is then the former.
+void outrunNamesake(State &s, Node &) {
+    swap(s.node[OTHER], s.node[s.otherSeat]), s.late = {};
+    for (Node &each : s.node) each.knowsOfTenant = 0;
+    Node &n = s.node[s.otherSeat];
+    n.knowsOfTenant = n.badDisk = 1, n.answered = n.out = n.outHolder = 0, standDown(n);
+    if (n.claimed) newLife(s, n);
+}
+
 // In one step the two go on from the better journal, and an empty folder in the third seat catches up.
 void leaveOut(State &s, int i) {
     Node &one = s.node[(i + 1) % 3], &two = s.node[(i + 2) % 3];
@@ -315,6 +326,8 @@ void successors(const State &s, const Next &next) {
             step(-1, " restarts or stalls", [&](State &t, Node &) { t.barred[id] = 1; });
             if (ROAMS) step(-1, " starts on another machine, and runs on", [&](State &t, Node &) { t.hasMoved[id] = 1; });
         }
+    if (s.isNamesake && !s.node[OTHER].sound && (s.node[(s.otherSeat + 1) % 3].knowsOfTenant || s.node[(s.otherSeat + 2) % 3].knowsOfTenant))
+        step(OTHER, " takes a later run number than its namesake's", outrunNamesake);
     // The mend that was tried for a wrong word. A keeper that is cut off from every site takes no such step.
     if (HEEDS && s.other == FORMER_TENANT) step(-1, " hears of the new era from another site", [](State &t, Node &) { t.keepersKnow = 1; });
     for (int i = 0; i < running(s); i++) {
@@ -339,7 +352,9 @@ void successors(const State &s, const Next &next) {
             if (peer == self) continue;
             bool isBound = n.pledge && n.holder == peer;
             if (owed && !s.barred[owed] && !n.sealed && !(s.keepersKnow && !n.knowsOfTenant))
-                step(i, " has a pledge sealed", [&](State &t, Node &r) { t.heir[owed] = r.life, r.sealed = owed; });
+                step(i, " has a pledge sealed", [&](State &t, Node &r) {
+                    t.heir[owed] = t.heir[owed] && t.heir[owed] != r.life && rule(SOLE_HEIR) ? SEVERAL_LIVES : r.life, r.sealed = owed;
+                });
             if (to != OTHER && n.sound && s.pledges < PLEDGES && !n.pledge)
                 step(i, " pledges", [&](State &t, Node &g) {
                     setBound(t, i, peer, ++t.pledges);

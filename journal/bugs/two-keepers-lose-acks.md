@@ -28,7 +28,7 @@ An answer from the same name and address was taken as proof that the keeper had 
 
 A process now proves that another has ended only by holding what that one had: a lock on the same memory, or the same folder.
 
-- **A keeper is its machine's memory** (`adapter/Rulings`). Its nonce and seals are in a file on the tmpfs, which one process locks at a time. The gateway's next process there begins a new *term*. It seals nothing older, and breaks a pledge unless it was last sealed for another life. A process anywhere else rules on nothing.
+- **A keeper is its machine's memory** (`adapter/Rulings`). Its nonce and seals are in a file on the tmpfs, which one process locks at a time. The gateway's next process there begins a new *term*. It seals nothing older, and breaks a pledge unless it was [ever sealed for another life](old-seal-heals-namesake.md). A process anywhere else rules on nothing.
 - **A replica's folder names its pledge and keeper** before the pledge is offered (`journal/GivenPledge`). A recall takes only that keeper's answer, or `--stopped`.
 - **Any folder but the holder's own waits for that recall:** one that is empty, damaged, copied or older, whatever its tenancy. A giver that is still bound has the pledge broken instead. Our first fix let it recall, and the model lost an ack in 9 steps: its namesake had healed, and the holder had then lost its disk.
 - **A sound engine stops with an alarm** once a peer knows of a later run in its seat.

@@ -156,6 +156,6 @@
     <field name="heldKeeper" id="9" type="int64"/>
     <field name="released" id="10" type="int64" description="Echoes an END."/>
     <field name="shuns" id="11" type="Bool" description="It is pledged to the third, and sends this as its heartbeat in place of a Status."/>
-    <field name="lifeHeard" id="13" type="int64" description="As in a Status, for a receiver that shuns the sender."/>
+    <field name="lifeHeard" id="13" type="int64" description="As in a Status, if either shuns the other."/>
   </sbe:message>
 </sbe:messageSchema>

@@ -171,6 +171,7 @@ final class KeeperLinks {
             pledge = aboutPledge;
             wanted = wish;
             ruling = Ruling.NONE;
+            lines.forEach(line -> line.staleAnswersDue = line.answersDue);
             nextQuestionNs = 0;
         }
     }
@@ -214,6 +215,11 @@ final class KeeperLinks {
         /** 0 unless it owes an answer to a recall. */
         long nonceToForget;
 
+        /** A keeper answers each question, in order. */
+        int answersDue;
+        /** Those to an earlier question. A refusal to break a pledge reads like a seal, but grants none. */
+        int staleAnswersDue;
+
         boolean knowsLaterTenant;
         long heardNs = loop.nanoTime();
 
@@ -243,6 +249,7 @@ final class KeeperLinks {
                     .life(life)
                     .putTenancies(tenancies.get(0), tenancies.get(1), tenancies.get(2));
             link.commit(QUESTION_LENGTH);
+            answersDue++;
         }
 
         @Override
@@ -263,8 +270,10 @@ final class KeeperLinks {
                 nonceToForget = 0;
                 recalled.add(name);
             }
-            // An answer to what it wished before may still come, so only the one that it wants now is the last.
-            if (answer.pledge() == pledge && ruling != wanted && KeeperNonce.isSameKeeper(nonce, asked)) {
+            answersDue--;
+            if (staleAnswersDue > 0) {
+                staleAnswersDue--;
+            } else if (answer.pledge() == pledge && ruling != wanted && KeeperNonce.isSameKeeper(nonce, asked)) {
                 ruling = answer.ruling() == Ruling.FORGOTTEN ? Ruling.NONE : answer.ruling();
             }
         }

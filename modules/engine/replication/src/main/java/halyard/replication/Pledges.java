@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * replica's next life, whatever disk that starts on. A holder keeps a pledge only in its process.
  *
  * <p>A bound replica <i>shuns</i> the third: no status passes either way, and so no vote, sync or confirmation. The holder
- * frees it on request. If the holder is lost, a {@linkplain KeeperLinks keeper} can break the pledge, unless a later life
- * has had it sealed. No pledge heals without that seal, so a {@link Recall} ends those of a holder that is replaced or left
+ * frees it on request. If the holder is lost, a {@linkplain KeeperLinks keeper} can break the pledge, unless any other
+ * life has had it sealed. No pledge heals without that seal, so a {@link Recall} ends those of a holder that is replaced or left
  * out.
  */
 public final class Pledges {
@@ -237,9 +237,10 @@ public final class Pledges {
         if (state == State.FREE && !self.recovering && line.isIdle()) {
             return true;
         }
+        boolean isApart = line.isShunning() || shuns(peer);
         PledgeEncoder message = line.begin()
                 .shuns(StatusSender.flag(shuns(peer)))
-                .lifeHeard(line.isShunning() ? witness.peerLife(peer.site.ordinal()) : Witness.NO_LIFE)
+                .lifeHeard(isApart ? witness.peerLife(peer.site.ordinal()) : Witness.NO_LIFE)
                 .released(letsGo(line) ? line.said.pledge() : 0);
         if (peer.heard) { // Only then is it known not to be a new tenant.
             message.held(line.held).heldKeeper(line.held == 0 ? 0 : line.heldKeeper);
@@ -428,8 +429,7 @@ public final class Pledges {
     }
 
     private void reviewEnding() {
-        // A new tenant would let go too, so the word waits for a status, which waits for the recall.
-        if (holder.said.released() == id && (holder.peer.heard || holder.isShunning())) {
+        if (holder.said.released() == id && isHoldersWordGood()) {
             free(holder.peer.site + " has let go");
         } else if (isBroken()) {
             free("its keeper has broken it");
@@ -437,6 +437,14 @@ public final class Pledges {
             state = State.WAIVED;
             incarnationThen = self.journal.state().incarnation();
         }
+    }
+
+    /**
+     * A new tenant would let go too, and so would a holder that has healed a namesake. A status exposes both. A holder that
+     * shuns sends none, so it must name this very life.
+     */
+    private boolean isHoldersWordGood() {
+        return holder.isShunning() ? holder.said.lifeHeard() == self.life.id() : holder.peer.heard;
     }
 
     private void reviewWaived() {

@@ -83,14 +83,11 @@ final class Rulings {
         return Ruling.SEALED;
     }
 
-    /** Any life but the last that had it sealed may lack what that one has acked. */
+    /** A life keeps its seal for good, so any but the asker may have healed by it, or may yet. */
     private Ruling breakUnlessSealed(long pledge, long life) {
-        for (int at = endOfSeals() - SEAL_SIZE; at >= SEALS_AT; at -= SEAL_SIZE) {
-            if (memory.getLong(at) == pledge) {
-                if (life == NO_LIFE || memory.getLong(at + Long.BYTES) != life) {
-                    return Ruling.SEALED;
-                }
-                break;
+        for (int at = SEALS_AT; at < endOfSeals(); at += SEAL_SIZE) {
+            if (memory.getLong(at) == pledge && (life == NO_LIFE || memory.getLong(at + Long.BYTES) != life)) {
+                return Ruling.SEALED;
             }
         }
         broken.add(pledge);

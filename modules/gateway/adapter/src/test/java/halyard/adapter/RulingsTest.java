@@ -35,7 +35,17 @@ final class RulingsTest {
     }
 
     @Test
-    void aSealedPledgeIsBrokenOnlyForTheLastLifeThatAskedForTheSeal() {
+    void aSealedPledgeIsBrokenOnlyForTheLifeThatAskedForTheSeal() {
+        first.rule(nonce, PLEDGE, Ruling.SEALED, HEIR);
+        first.rule(nonce, PLEDGE, Ruling.SEALED, HEIR);
+        var next = new Rulings(memory, random);
+
+        assertThat(next.rule(nonce, PLEDGE, Ruling.BROKEN, GIVER)).isEqualTo(Ruling.SEALED);
+        assertThat(next.rule(nonce, PLEDGE, Ruling.BROKEN, HEIR)).isEqualTo(Ruling.BROKEN);
+    }
+
+    @Test
+    void oneThatWasSealedForTwoLivesIsBrokenForNone() {
         first.rule(nonce, PLEDGE, Ruling.SEALED, HEIR);
         first.rule(nonce, PLEDGE, Ruling.SEALED, LATER_HEIR);
         first.rule(nonce, PLEDGE, Ruling.SEALED, HEIR);
@@ -43,7 +53,7 @@ final class RulingsTest {
 
         assertThat(next.rule(nonce, PLEDGE, Ruling.BROKEN, GIVER)).isEqualTo(Ruling.SEALED);
         assertThat(next.rule(nonce, PLEDGE, Ruling.BROKEN, HEIR)).isEqualTo(Ruling.SEALED);
-        assertThat(next.rule(nonce, PLEDGE, Ruling.BROKEN, LATER_HEIR)).isEqualTo(Ruling.BROKEN);
+        assertThat(next.rule(nonce, PLEDGE, Ruling.BROKEN, LATER_HEIR)).isEqualTo(Ruling.SEALED);
     }
 
     @Test

@@ -116,6 +116,62 @@ final class NamesakeTest extends PledgeScenario {
     }
 
     @Test
+    void aPledgeThatMayYetHealOneEngineIsNotBrokenForItsNamesake() {
+        isolate(south);
+        awaitPledges(north, west);
+        int run = runOf(west);
+        reboot(west);
+        runUntil("West's seal, after which it takes a run number", 5 * SECOND, () -> runOf(west) > run);
+        west.loop().pause();
+        venue.seats.startNamesake(Site.WEST);
+        SimulatedReplica namesake = venue.replica(Site.WEST, 0);
+        awaitRecovery(namesake);
+        leaveOnly(south, west);
+        network.resetLinksOf(namesake.loop()); // North never hears that it may let go.
+        send(south, 3);
+        world.runFor(4 * SECOND);
+        namesake.losePower();
+        leaveOnly(north, west);
+
+        Seats.redirect(north.loop(), west.engine.file());
+        west.loop().resume();
+
+        awaitRecovery(west);
+        trade(north, 3);
+        west.losePower();
+        Seats.redirect(north.loop(), venue.venue);
+    }
+
+    @Test
+    void aHolderThatShunsTheSeatFreesNoEngineThatANamesakeHasFollowed() {
+        isolate(north);
+        awaitPledges(south, west);
+        west.loop().pause();
+        venue.seats.startNamesake(Site.WEST);
+        SimulatedReplica namesake = venue.replica(Site.WEST, 0);
+        awaitRecovery(namesake);
+        trade(south, 3);
+        namesake.losePower();
+        world.runFor(2 * SECOND);
+        network.resetLinksOf(west.loop());
+        join(north, south);
+        runUntilLogged(south, "gives north a soft pledge");
+        cut(north, south); // Before North has heard of the namesake.
+        network.resetLinksOf(north.loop());
+        endKeeperOf(south);
+        join(north, west);
+
+        Seats.redirect(north.loop(), west.engine.file());
+        Seats.redirect(south.loop(), west.engine.file());
+        west.loop().resume();
+
+        assertHalted(north);
+        west.losePower();
+        Seats.redirect(north.loop(), venue.venue);
+        Seats.redirect(south.loop(), venue.venue);
+    }
+
+    @Test
     void anEngineStopsOnceItHearsThatItsNamesakeHasRun() {
         north.loop().pause();
         venue.seats.startNamesake(Site.NORTH);
@@ -203,6 +259,10 @@ final class NamesakeTest extends PledgeScenario {
         }
         network.heal();
         world.runFor(2 * SECOND);
+    }
+
+    private static int runOf(SimulatedReplica replica) {
+        return replica.isUp() ? journal(replica).state().latestRun(replica.site.ordinal()) : 0;
     }
 
     private SimulatedReplica replaceNorth() {
