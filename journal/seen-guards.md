@@ -14,7 +14,7 @@ An order is *untied* if a connection without the option placed it. The others, H
 | Cover | A request names `asked`, what its gateway knew when it came. It covers all untied orders, or none if one lies past that. Holders' orders don't count against a holder. | `GuardMarks`, on the matcher |
 | Period | It names `heard`, what was known at the client's last message. It sets the period and covers tied orders if that has reached the session's *mark*, or its own core made the mark. A sharer's must reach the holder's entry too. | `GuardRequests` |
 | Release | A connection's first untied order on a shard ends the guard. An action with the option starts one, for tied orders. | `GuardEffects` |
-| Mark | A request that sets the period moves it, and so do a release and a disconnect that takes tied orders. A new generation clears it. | `GuardEffects`, `GuardMatcher` |
+| Mark | A request that sets the period moves it, and so do a release and a disconnect that takes tied orders. A new generation clears it only if a holder's request or release made it. | `GuardEffects`, `GuardMatcher` |
 | Debt | A core sends one request for each session, until it is answered. A connection that lacks its guard asks again when its client speaks. | `GuardDebts`, `ShardLease` |
 
 After an override, the primary lowers an older era's positions to the cut.
@@ -35,7 +35,9 @@ An exhaustive search of these rules, for two gateways and three connections, hel
 | --- | --- |
 | A gateway wakes from a freeze, and reads of a later order before it reads the request. | `KnownHistory` keeps 3 s of what was known when. A message counts as of its arrival at the host. Only one machine's clock is used. |
 | An idle core's links rest, so it knows an old position. | A gateway's cores share the latest. |
-| [A closed sharer's order comes late](bugs/order-in-doubt-ends-guard.md). | A first order names what was known at its connection's logon. |
+| [A closed sharer's order comes late](bugs/order-in-doubt-ends-guard.md). | A first order names what was known at its connection's logon. The guard keeps [where it was confirmed](bugs/earlier-sharer-still-releases.md). |
+| [That logon was at a gateway that lagged](bugs/successor-at-lagging-gateway-releases-nothing.md). | It counts from the end of the primary's silence. |
+| [A new holder's request comes late](bugs/late-holder-overrules-later-decisions.md). | Its generation clears no mark of a sharer, or of a guard that ran out. |
 | A replace is acked, and the request is still on its way. | An amendment with the option ties its order, unless a disconnect under way has already judged it. |
 | A quote keeps a side. | The side takes the quote's tie. No side is kept while any sweep of its session runs. |
 | Every connection is named again after a takeover. | That is no request, and journals nothing. Nor does a renewal that changes nothing. |
@@ -71,7 +73,9 @@ A client whose guard has ended waits for its own next message, and no longer for
 
 - A request that no shard has dies with its gateway, and so does a sharer's on the shards that lack it.
 - If either is a sharer's, nothing shows whether a request followed an order that its gateway hadn't heard of. The orders stay.
+- Likewise, a request at a cut-off gateway is stale behind a sharer's decision or a run-out that the gateway hadn't heard of, even if it came later.
+- [A carried request](bugs/carried-guard-misses-after-any-sharer.md) is stale more often than it need be.
 - A client that dies just after another's release looks like one that died just before. Its orders stay.
-- Level 8 leaves no marks. A sharer's request that is owed across the raise can take what another sharer placed before the raise, as it could before.
+- Level 8 leaves no marks. A sharer's request that is owed across the raise can take what another sharer placed before the raise, as it could before. So can a holder's that is carried just after the raise.
 
 Once `OLDEST_PEER` is 9, delete `Level8Requests`, `PresenceEntry.Request` and `Leases.decideAtLevel8`.

@@ -6,30 +6,34 @@ package halyard.orders;
  * @param sparesTied only a stale request has asked for it, so it takes no {@linkplain Action#ties tied} order
  * @param coveredAt the position of the last request that had seen all the session's untied orders, or 0. It takes those until another comes.
  * @param core see {@link GuardDecision#core}, or 0
- * @param isConfirmed that request's connection was still there to be told of it
+ * @param confirmedAt the position of the last request whose connection was still there to be told that it is guarded, or 0
  */
-public record GuardScope(boolean sparesTied, long coveredAt, long core, boolean isConfirmed) {
+public record GuardScope(boolean sparesTied, long coveredAt, long core, long confirmedAt) {
     /** Of a guard that an order has started, and of all from before {@link FeatureLevel#SEEN_GUARDS}. */
-    public static final GuardScope TIED_ORDERS = new GuardScope(false, 0, 0, false);
+    public static final GuardScope TIED_ORDERS = new GuardScope(false, 0, 0, 0);
 
-    static final GuardScope NOTHING = new GuardScope(true, 0, 0, false);
+    static final GuardScope NOTHING = new GuardScope(true, 0, 0, 0);
 
     GuardScope takingTied() {
-        return new GuardScope(false, coveredAt, core, isConfirmed);
+        return new GuardScope(false, coveredAt, core, confirmedAt);
     }
 
     GuardScope covering(long position) {
-        return new GuardScope(sparesTied, position, core, isConfirmed);
+        return new GuardScope(sparesTied, position, core, confirmedAt);
+    }
+
+    GuardScope confirmed(long position) {
+        return new GuardScope(sparesTied, coveredAt, core, position);
     }
 
     static GuardScope read(ByteReader in) {
-        return new GuardScope(in.readByte() != 0, in.readVarLong(), in.readWord(Long.BYTES), in.readByte() != 0);
+        return new GuardScope(in.readByte() != 0, in.readVarLong(), in.readWord(Long.BYTES), in.readVarLong());
     }
 
     void write(ByteWriter out) {
         out.writeByte(sparesTied ? 1 : 0);
         out.writeVarLong(coveredAt);
         out.writeWord(core, Long.BYTES);
-        out.writeByte(isConfirmed ? 1 : 0);
+        out.writeVarLong(confirmedAt);
     }
 }

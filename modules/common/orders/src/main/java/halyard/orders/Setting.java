@@ -270,10 +270,17 @@ public sealed interface Setting extends Control {
             return isDefault() || entry.isDefault() ? entry : new Guard(session, entry.graceMs, scope.takingTied());
         }
 
-        /** A stale request changes no guard, and starts one that takes nothing until it is {@link #covering}. */
-        public Guard after(GuardDecision request) {
+        /** Any request confirms the guard, if its client is there and finds its own period in force. */
+        public Guard after(GuardDecision request, long position) {
+            Guard set = withPeriodOf(request);
+            boolean isConfirmed = request.isPresent() && set.tiedGraceMs() == request.graceMs();
+            return isConfirmed ? new Guard(session, set.graceMs, set.scope.confirmed(position)) : set;
+        }
+
+        /** A stale request changes no period, and starts a guard that takes nothing until it is {@link #covering}. */
+        private Guard withPeriodOf(GuardDecision request) {
             if (request.isCurrent()) {
-                var set = new GuardScope(false, scope.coveredAt(), request.core(), request.isPresent());
+                var set = new GuardScope(false, scope.coveredAt(), request.core(), scope.confirmedAt());
                 return new Guard(session, request.graceMs(), set);
             }
             return isDefault() ? new Guard(session, request.graceMs(), GuardScope.NOTHING) : this;

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import java.util.List;
@@ -34,6 +35,38 @@ final class CarriedGuardTest extends PlainScenario {
         List<Long> positions = positions();
         run(9000);
         assertThat(positions()).as("once it is paid").isEqualTo(positions);
+    }
+
+    @Test
+    @KnownBug("carried-guard-misses-after-any-sharer")
+    void anOldOrderOfASharerSparesNothing() {
+        PlainClient sharer = orderOnShard1(share(Site.SOUTH), "gone");
+        sharer.cancel("cancel", "gone");
+        sharer.awaitAnswer("cancel");
+        orderOnShard1(logOn(Site.NORTH), "old").close();
+
+        askWhileShard1IsDownAndDie();
+        run(9000);
+
+        assertThat(sharer.heard).contains("old DISCONNECT");
+    }
+
+    @Test
+    @KnownBug("carried-guard-misses-after-any-sharer")
+    void aGuardThatRanOutEarlierSparesNothing() {
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient earlier = logOn(Site.NORTH);
+        earlier.cancelOnDisconnect(500);
+        run(200);
+        earlier.close();
+        run(2000);
+        buyOverHttp("http", ON_SHARD_1);
+        run(500);
+
+        askWhileShard1IsDownAndDie();
+        run(9000);
+
+        assertThat(watcher.heard).containsExactly("http RESTED", "http DISCONNECT");
     }
 
     @ParameterizedTest

@@ -190,13 +190,15 @@ final class GuardPromises {
                 .noneMatch(each -> each.guardedMs != NEVER && each.heardMs > nowMs - shortestMs + BLUR_MS);
     }
 
-    /** A generation that the shard had yet to hear of comes after all that a sharer or an earlier holder did. */
+    /** A generation that the shard had yet to hear of comes after all that an earlier holder did. */
     private boolean isAskedForSince(Ending ending) {
         long endersGeneration = ending.by == null ? 0 : ending.by.generation;
         return startedGuards.stream().anyMatch(start -> start.heardMs >= ending.heardMs)
                 || connections.stream()
                         .filter(each -> each.graceMs != 0)
                         .anyMatch(each -> each.spokeMs > ending.fromMs - BLUR_MS
-                                || (each.wasEverOutOfReach && each.generation > endersGeneration));
+                                || (each.wasEverOutOfReach
+                                        && endersGeneration != 0
+                                        && each.generation > endersGeneration));
     }
 }

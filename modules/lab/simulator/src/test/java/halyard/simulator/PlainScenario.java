@@ -103,13 +103,17 @@ abstract class PlainScenario {
 
     /** At South, in session 1. */
     final void buyOverHttp(String id) {
+        buyOverHttp(id, 1);
+    }
+
+    final void buyOverHttp(String id, int instrument) {
         serveFix(Site.SOUTH);
         var caller = new TextCaller(venue, Site.SOUTH, Service.HTTP);
         run(5);
         caller.post(
                 "",
-                "'account': 1, 'instrument': 'I1', 'session': 1, 'side': 'buy', 'price': 5, 'quantity': 1, 'client_id': '%s'"
-                        .formatted(id));
+                "'account': 1, 'instrument': 'I%d', 'session': 1, 'side': 'buy', 'price': 5, 'quantity': 1, 'client_id': '%s'"
+                        .formatted(instrument, id));
     }
 
     final void serveFix(Site site) {

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.FeatureLevel;
 import halyard.orders.LevelRaise;
 import halyard.orders.Site;
@@ -65,6 +66,22 @@ final class RaisedGuardTest extends PlainScenario {
         run(6000);
 
         assertThat(watcher.heard).containsExactly("order RESTED", "order DISCONNECT");
+    }
+
+    @Test
+    @KnownBug("earlier-sharer-still-releases")
+    void anEarlierSharerReleasesNoGuardFromBeforeTheRaise() {
+        PlainClient earlier = share(Site.SOUTH);
+        PlainClient client = logOnWithOrder(Site.NORTH);
+        client.cancelOnDisconnect(500);
+        run(200);
+        raise();
+        client.close();
+
+        earlier.buy("untied");
+        run(1000);
+
+        assertThat(earlier.heard).contains("order DISCONNECT");
     }
 
     @Test

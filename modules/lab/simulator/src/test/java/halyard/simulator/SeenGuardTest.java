@@ -219,6 +219,142 @@ final class SeenGuardTest extends PlainScenario {
         assertThat(cancelsHeardBy(watcher)).containsExactly("seen");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"set", "released", "run out"})
+    void aNewHoldersLateRequestOverrulesNothingThatSharersDidAfterIt(String decision) {
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient late = logOn(Site.WEST);
+        cutOffWest();
+        guarded(late).close();
+        run(2000);
+        PlainClient sharer = share(Site.NORTH);
+        switch (decision) {
+            case "set" -> sharer.cancelOnDisconnect(600_000);
+            case "released" -> order(sharer, "untied");
+            default -> guarded(sharer);
+        }
+        run(150);
+        sharer.close();
+        run(1000);
+        overHttp("http");
+
+        heal();
+
+        assertThat(watcher.heard).contains("http RESTED");
+        assertThat(cancelsHeardBy(watcher)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewHoldersLateRequestOverrulesAnEarlierHolder(boolean hasReleased) {
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient earlier = logOn(Site.NORTH);
+        PlainClient late = logOn(Site.WEST);
+        cutOffWest();
+        guarded(late).close();
+        if (!hasReleased) {
+            earlier.cancelOnDisconnect(600_000);
+        }
+        order(earlier, "old");
+        overHttp("http");
+
+        heal();
+
+        assertThat(cancelsHeardBy(watcher)).containsExactlyInAnyOrder("old", "http");
+    }
+
+    @Test
+    void anEarlierSharerReleasesNothingAfterAHoldersBarrier() {
+        PlainClient earlier = share(Site.SOUTH);
+        PlainClient client = guarded(share(Site.NORTH));
+        logOn(Site.NORTH).barrier("barrier", 0);
+        run(100);
+        order(client, "own");
+        client.close();
+
+        order(earlier, "untied");
+        run(1000);
+
+        assertThat(cancelsHeardBy(earlier)).containsExactly("own");
+    }
+
+    @Test
+    void norOnceAnOrderHasTakenTheGuardBack() {
+        PlainClient earlier = share(Site.SOUTH);
+        PlainClient client = guarded(logOn(Site.NORTH));
+        client.stopPinging();
+        order(share(Site.NORTH), "release");
+        order(client, "own");
+        run(300);
+        assertThat(client.guarded).isTrue();
+        client.close();
+
+        order(earlier, "untied");
+        run(1000);
+
+        assertThat(cancelsHeardBy(earlier)).containsExactly("own");
+    }
+
+    @Test
+    void butAnEarlierLogonWithANewGenerationDoes() {
+        PlainClient holder = logOn(Site.SOUTH);
+        PlainClient client = guarded(share(Site.NORTH));
+        order(client, "own");
+        client.close();
+
+        order(holder, "untied");
+        run(1000);
+
+        assertThat(cancelsHeardBy(holder)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuccessorThatLogsOnAtALaggingGatewayReleases(boolean isFrozen) {
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient client = share(Site.NORTH);
+        if (isFrozen) {
+            venue.gateway(Site.WEST).loop().pause();
+        } else {
+            cutOffWest();
+        }
+        run(100);
+        client.cancelOnDisconnect(10_000);
+        order(client, "own");
+        client.close();
+        run(1000);
+        var successor = new PlainClient(
+                venue, Site.WEST, Site.COUNT + 5, 1, OptionalLong.of(0), true, each -> each.reachable = true);
+        run(500);
+        if (isFrozen) {
+            venue.gateway(Site.WEST).loop().resume();
+        }
+        heal();
+
+        order(successor, "new");
+        run(6000);
+
+        assertThat(cancelsHeardBy(watcher)).isEmpty();
+    }
+
+    @Test
+    void oneThatLoggedOnThereBeforeTheCutDoesNot() {
+        PlainClient earlier = share(Site.WEST);
+        PlainClient client = share(Site.NORTH);
+        run(200);
+        cutOffWest();
+        client.cancelOnDisconnect(10_000);
+        order(client, "own");
+        client.close();
+        run(1000);
+        heal();
+
+        order(earlier, "new");
+        run(6000);
+
+        assertThat(cancelsHeardBy(earlier)).containsExactly("own");
+    }
+
     private PlainClient guarded(PlainClient client) {
         client.cancelOnDisconnect(500);
         run(150);

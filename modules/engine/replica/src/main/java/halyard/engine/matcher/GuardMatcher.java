@@ -4,6 +4,7 @@ import halyard.orders.CancelCause;
 import halyard.orders.Control;
 import halyard.orders.FeatureLevel;
 import halyard.orders.GuardDecision;
+import halyard.orders.GuardMarks;
 import halyard.orders.MassCancel;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
@@ -14,18 +15,20 @@ import java.util.ArrayList;
 final class GuardMatcher {
     private GuardMatcher() {}
 
-    /** What was decided before is nothing to a new holder. */
+    /** What earlier holders decided is nothing to a new one. */
     static void onSuccession(int session, MatchedState state) {
-        mark(session, 0, state);
+        if (!GuardMarks.isLasting(state.sessions.guardMarksOf(session).decided())) {
+            mark(session, 0, state);
+        }
     }
 
     static void decide(GuardDecision request, MatchedState state) {
         Rules rules = state.books.rules();
-        Setting.Guard guard = rules.guardOf(request.session()).after(request);
+        Setting.Guard guard = rules.guardOf(request.session()).after(request, state.position);
         boolean covers = state.sessions.guardMarksOf(request.session()).areSeenBy(request);
         rules.apply(covers ? guard.covering(state.position) : guard);
         if (request.isCurrent()) {
-            mark(request.session(), state.position, state);
+            mark(request.session(), GuardMarks.ofRequest(request, state.position), state);
         }
     }
 
@@ -41,7 +44,7 @@ final class GuardMatcher {
             if (guard.scope().sparesTied()) {
                 spared.tied().add(session);
             } else {
-                mark(session, state.position, state);
+                mark(session, GuardMarks.ofDisconnect(state.featureLevel(), state.position), state);
             }
             if (!rules.apply(new Setting.Guard(session, 0))) {
                 continue;
@@ -61,9 +64,9 @@ final class GuardMatcher {
         }
     }
 
-    private static void mark(int session, long position, MatchedState state) {
+    private static void mark(int session, long mark, MatchedState state) {
         if (state.featureLevel() >= FeatureLevel.NAMED_DISCONNECTS) {
-            state.sessions.markGuard(session, position);
+            state.sessions.markGuard(session, mark);
         }
     }
 }

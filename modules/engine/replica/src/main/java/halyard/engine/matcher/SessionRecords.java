@@ -75,7 +75,7 @@ public final class SessionRecords {
     void noteUntiedOrder(Action order, long position) {
         rows.noteUntiedOrder(order.session, order.isShared, position);
         if (order.releases) {
-            markGuard(order.session, position);
+            markGuard(order.session, GuardMarks.ofRelease(order, position));
         }
     }
 

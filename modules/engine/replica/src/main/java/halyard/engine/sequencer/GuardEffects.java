@@ -4,6 +4,7 @@ import halyard.orders.Action;
 import halyard.orders.Control;
 import halyard.orders.FeatureLevel;
 import halyard.orders.GuardDecision;
+import halyard.orders.GuardMarks;
 import halyard.orders.Setting;
 import halyard.shardprotocol.SubmitEntry;
 import org.jspecify.annotations.Nullable;
@@ -38,26 +39,26 @@ final class GuardEffects {
     /** Hears each action that follows the matched ones. */
     void note(Action action, long position) {
         if (action.releases) {
-            holders.markGuard(action.session, position);
+            holders.markGuard(action.session, GuardMarks.ofRelease(action, position));
         }
     }
 
     /** Likewise each control, before the guards do. */
-    void note(Control control, long position) {
+    void note(Control control, long position, int featureLevel) {
         if (control instanceof GuardDecision request && request.isCurrent()) {
-            holders.markGuard(request.session(), position);
+            holders.markGuard(request.session(), GuardMarks.ofRequest(request, position));
         } else if (control instanceof Control.Disconnect gone) {
             gone.sessions().stream()
                     .filter(session -> guards.tiedGraceOf(session) != 0)
-                    .forEach(session -> holders.markGuard(session, position));
+                    .forEach(session -> holders.markGuard(session, GuardMarks.ofDisconnect(featureLevel, position)));
         }
     }
 
-    /** A connection that was there before a client's request is not its successor. Its order may have been on its way for any time. */
+    /** A connection that was there before a client's request is not its successor, unless its generation is newer. Its order may have been on its way for any time. */
     private boolean isOvertaken(Attempt attempt) {
         int session = attempt.action.session;
-        return guards.has(session)
-                && guards.of(session).scope().isConfirmed()
-                && attempt.firstOrderSeen < holders.guardMarkOf(session);
+        long confirmedAt = guards.has(session) ? guards.of(session).scope().confirmedAt() : 0;
+        return attempt.firstOrderSeen < confirmedAt
+                && (attempt.standing == Holders.Standing.SHARER || holders.generationPositionOf(session) < confirmedAt);
     }
 }

@@ -5,6 +5,7 @@ import halyard.engine.Replies;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
 import halyard.orders.GuardDecision;
+import halyard.orders.Setting;
 import halyard.shardprotocol.EraPosition;
 import halyard.shardprotocol.GuardRequest;
 import java.util.function.BooleanSupplier;
@@ -42,7 +43,7 @@ final class GuardRequests {
         boolean isOfHolder = request.generation() != Generation.NONE;
         boolean isCurrent = hasSeenLastDecision(request, core)
                 && (isOfHolder || !guards.isOtherPeriodInUse(session, request.graceMs()));
-        if (!request.isRepeat() || (isCurrent && guards.tiedGraceOf(session) != request.graceMs())) {
+        if (!request.isRepeat() || changesGuard(request, isCurrent)) {
             sequencer.append(new GuardDecision(
                     session,
                     request.graceMs(),
@@ -53,6 +54,14 @@ final class GuardRequests {
                     request.isPresent()));
         }
         answers.add(() -> replies.guardAnswer(request, guards.tiedGraceOf(session)), putOff);
+    }
+
+    /** An order may have put the period back already, but only a request confirms it. */
+    private boolean changesGuard(GuardRequest repeat, boolean isCurrent) {
+        Setting.Guard guard = guards.of(repeat.session());
+        return guard.tiedGraceMs() == repeat.graceMs()
+                ? repeat.isPresent() && guard.scope().confirmedAt() == 0
+                : isCurrent;
     }
 
     /** The matcher makes an era's cut. */

@@ -95,13 +95,13 @@ final class Guards {
     }
 
     /** Hears each control that follows the matched ones. */
-    void note(Control control) {
+    void note(Control control, long position) {
         if (control instanceof Control.Disconnect gone) {
             gone.sessions().stream().filter(this::has).forEach(session -> set(new Setting.Guard(session, 0)));
         } else if (control instanceof Setting.Guard entry) {
             set(of(entry.session()).after(entry));
         } else if (control instanceof GuardDecision request) {
-            set(of(request.session()).after(request));
+            set(of(request.session()).after(request, position));
         }
     }
 

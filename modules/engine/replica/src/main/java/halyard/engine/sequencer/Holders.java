@@ -4,6 +4,7 @@ import halyard.book.memory.SessionRows;
 import halyard.book.memory.SessionRows.Column;
 import halyard.orders.Control;
 import halyard.orders.Generation;
+import halyard.orders.GuardMarks;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionValue;
 import java.util.ArrayDeque;
@@ -31,7 +32,7 @@ final class Holders {
         SUCCESSOR
     }
 
-    /** A session as the entry at {@code position} left it. {@code since} and {@code guardMark} are positions too. */
+    /** A session as the entry at {@code position} left it. {@code since} is a position too. */
     private record Holding(int session, long position, long generation, long since, long guardMark, long rank) {}
 
     /** A resume may have lost this many of a session's logons, and its next program still outranks them. */
@@ -103,15 +104,18 @@ final class Holders {
         return holdingOf(session).since;
     }
 
-    /** See {@link halyard.orders.GuardMarks#decided}. */
+    /** The position of {@link GuardMarks#decided}. */
     long guardMarkOf(int session) {
         Holding holding = holdingOf(session);
+        if (GuardMarks.isLasting(holding.guardMark)) {
+            return GuardMarks.positionOf(holding.guardMark);
+        }
         return holding.guardMark > holding.since && holding.guardMark < LEAST_DATE ? holding.guardMark : 0;
     }
 
-    void markGuard(int session, long position) {
+    void markGuard(int session, long mark) {
         Holding last = holdingOf(session);
-        keep(new Holding(session, position, last.generation, last.since, position, last.rank));
+        keep(new Holding(session, GuardMarks.positionOf(mark), last.generation, last.since, mark, last.rank));
     }
 
     /** Whether an action is not the holding program's, once it has been sequenced. */
@@ -169,7 +173,8 @@ final class Holders {
             long rank = Math.max(last.rank, value.version());
             keep(new Holding(session, position, last.generation, last.since, last.guardMark, rank));
         } else if (value.slot() == SessionValue.Slot.GENERATION && value.version() > generationOf(session)) {
-            keep(new Holding(session, position, value.version(), position, 0, holdingOf(session).rank));
+            Holding last = holdingOf(session);
+            keep(new Holding(session, position, value.version(), position, last.guardMark, last.rank));
             dismissBelow(session, value.version());
         }
     }

@@ -327,8 +327,8 @@ public final class Sequencer {
     private void note(Control control, long batchOffset) {
         position++;
         holders.note(control, position);
-        guardEffects.note(control, position);
-        guards.note(control);
+        guardEffects.note(control, position, featureLevel);
+        guards.note(control, position);
         oldBands.note(control);
         sweepRoom.note(control, batchOffset);
         room.work().count(control);

@@ -13,7 +13,7 @@ class GuardsTest {
 
     @Test
     void aSessionThatLeftDuringThePrimarysPauseHasItsWholePeriodAfterIt() {
-        guards.note(new Setting.Guard(SESSION, 700));
+        guards.note(new Setting.Guard(SESSION, 700), 1);
         assertNoneAbsent(0, 500);
 
         guards.look(900 * MS);

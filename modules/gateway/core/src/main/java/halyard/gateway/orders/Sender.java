@@ -6,6 +6,7 @@ import halyard.gateway.base.Meters;
 import halyard.gateway.directory.ShardRules;
 import halyard.gateway.reports.SessionReports;
 import halyard.gateway.uplink.KnownHistory;
+import halyard.gateway.uplink.PrimarySilences.Silence;
 import halyard.gateway.uplink.Submission;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -15,6 +16,7 @@ import halyard.orders.Generation;
 import halyard.orders.Origin;
 import halyard.orders.RejectCause;
 import halyard.shardprotocol.SubmitEntry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,8 @@ public abstract class Sender extends Caller {
 
     /** By shard. See {@link SubmitEntry#firstOrderSeen}. */
     private long[] firstOrdersSeen = {};
+
+    private List<Silence> logonSilences = List.of();
 
     protected Sender(Context context, int key, Meters meters, OrderListener listener) {
         super(context, key, meters, listener);
@@ -119,8 +123,9 @@ public abstract class Sender extends Caller {
     }
 
     /** Call it as a connection logs on, with the position that is known of each shard. It keeps the array. */
-    public void onLogon(long[] positions) {
+    public void onLogon(long[] positions, List<Silence> silences) {
         firstOrdersSeen = positions;
+        logonSilences = silences;
     }
 
     /** Says what an action does to cancel-on-disconnect. The primary decides its bits, but an ack is quickest if they stay. */
@@ -128,11 +133,20 @@ public abstract class Sender extends Caller {
         Action action = attempt.action;
         boolean ties = action.wouldTie(isConnection, graceMs != 0);
         boolean mayBeFirst = (seenToOrder & bitOf(shard)) == 0 && !ties && action.entersAnOrder();
-        attempt.firstOrderSeen = mayBeFirst ? firstOrdersSeen[shard] : SubmitEntry.NOT_FIRST;
+        attempt.firstOrderSeen = mayBeFirst ? logonPositionOn(shard) : SubmitEntry.NOT_FIRST;
         boolean isFirst = attempt.firstOrderSeen != SubmitEntry.NOT_FIRST;
         boolean hasBits = (ties || isFirst) && known.featureLevel() >= FeatureLevel.SEEN_GUARDS;
         action.ties = hasBits && ties;
         action.releases = hasBits && isFirst;
+    }
+
+    /** A logon in a silence counts from its end, for an order that shows the client to have outlived that. */
+    private long logonPositionOn(int shard) {
+        long known = firstOrdersSeen[shard];
+        Silence silence = logonSilences.get(shard);
+        return known != SubmitEntry.NOT_FIRST && silence.hasEndedBy(inputSinceNs)
+                ? Math.max(known, silence.position())
+                : known;
     }
 
     OnShard on(int shard) {

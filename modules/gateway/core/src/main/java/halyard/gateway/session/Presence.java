@@ -4,6 +4,7 @@ import halyard.gateway.base.AwakeClock;
 import halyard.gateway.base.Caller;
 import halyard.gateway.base.EndCause;
 import halyard.gateway.directory.SessionAccess;
+import halyard.gateway.uplink.PrimarySilences.Silence;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.EraPosition;
 import halyard.shardprotocol.PresenceEntry.Kind;
@@ -77,10 +78,22 @@ public final class Presence {
 
         /** By shard, what this gateway knew when the message that is being read reached its host. */
         List<EraPosition> knownOnArrival() {
-            long sinceNs = Math.min(caller.inputSinceNs, clock.unreadSinceNs(loop.nanoTime()));
+            long sinceNs = arrivedNs();
             return Arrays.stream(shards)
                     .map(shard -> shard.replicas.known.at(sinceNs))
                     .toList();
+        }
+
+        /** By shard, the silence of its primary that the message may have come in. */
+        List<Silence> silencesOnArrival() {
+            long sinceNs = arrivedNs();
+            return Arrays.stream(shards)
+                    .map(shard -> shard.replicas.silences.around(sinceNs))
+                    .toList();
+        }
+
+        private long arrivedNs() {
+            return Math.min(caller.inputSinceNs, clock.unreadSinceNs(loop.nanoTime()));
         }
 
         void update(long generation, int graceMs, boolean asksForGuard, boolean hasPlace) {

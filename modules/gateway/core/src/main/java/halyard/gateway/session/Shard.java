@@ -186,7 +186,7 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
         if (replica.hasHandedOver) {
             orders.onHandover(replica.epoch);
         }
-        replicas.choose();
+        replicas.onStatus(replica);
         orders.serveBacklog();
     }
 

@@ -84,9 +84,11 @@ public final class Tenure {
             return;
         }
         claim = itsClaim;
-        sender.onLogon(presence.knownOnArrival().stream()
-                .mapToLong(EraPosition::position)
-                .toArray());
+        sender.onLogon(
+                presence.knownOnArrival().stream()
+                        .mapToLong(EraPosition::position)
+                        .toArray(),
+                presence.silencesOnArrival());
         enter(
                 switch (claim) {
                     case SHARES -> State.SHARING;

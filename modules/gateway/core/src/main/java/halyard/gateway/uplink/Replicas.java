@@ -53,6 +53,7 @@ public final class Replicas {
     private long rejoinedNs = Long.MAX_VALUE;
 
     public final KnownHistory known;
+    public final PrimarySilences silences;
 
     public Replicas(CoreLinks core, int shard, EventFilter eventFilter, ReplicaListener listener) {
         Context context = core.context;
@@ -62,6 +63,7 @@ public final class Replicas {
         this.eventFilter = eventFilter;
         this.listener = listener;
         known = new KnownHistory(core, shard);
+        silences = new PrimarySilences(clock.timeoutNs());
         isFirst = context.isFirst();
         geography = context.venue().geography();
         List<Site> byDistance =
@@ -156,6 +158,9 @@ public final class Replicas {
         if (primary != null) {
             latestPrimaryNs = clock.nowNs();
             primary.requests.renewCredit();
+            if (primary.socket.rests()) {
+                silences.onRest(core.context.loop().recentNanoTime());
+            }
         }
         if (source != null) {
             eventFilter.sendChanges(source.requests);
@@ -184,6 +189,14 @@ public final class Replicas {
         streamEpoch = epoch;
         choosePrimary();
         return true;
+    }
+
+    /** Call it once the replica's status has been read. */
+    public void onStatus(ReplicaLink replica) {
+        choose();
+        if (replica.equals(primary)) {
+            silences.onStatus(replica.position, core.context.loop().recentNanoTime());
+        }
     }
 
     public void choose() {
