@@ -97,6 +97,14 @@ class ConnectionsTest extends VenueTest {
                     .startsWith("HTTP/1.1 429")
                     .contains("retry-after: 1");
         }
+        String order = order(101, "I3", "past-the-limit", "buy", "1", "1");
+        try (var resubmitting = new RawSocket(west);
+                var first = new RawSocket(west)) {
+            assertThat(resubmitting.write(post("/v1/orders", order)).rest()).startsWith("HTTP/1.1 504");
+            assertThat(first.write(post("/v1/orders", Caller.with(order, "'resubmission':false")))
+                            .rest())
+                    .startsWith("HTTP/1.1 429");
+        }
         for (int i = 0; i <= LIMIT; i++) {
             sockets.add(new RawSocket(west));
         }

@@ -43,7 +43,9 @@ class UnsentIdsTest extends VenueTest {
             // It opens a session, and is refused at once for its account.
             requests.append(RawSocket.post("/v1/orders/cancel", with(action(1, "x", "y"), "'session':" + session)));
         }
-        String amendments = RawSocket.post("/v1/orders/replace", with(action(201, "b", "a"), TERMS + ",'session':2000"))
+        String amendments = RawSocket.post(
+                        "/v1/orders/replace",
+                        with(action(201, "b", "a"), TERMS + ",'session':2000,'resubmission':false"))
                 + RawSocket.post("/v1/orders/cancel", with(action(201, "c", "b"), "'session':1,'first_id':'a'"));
         try (var socket = new RawSocket(north.address())) {
             socket.write(requests.toString().replace("key-1", "key-2"));

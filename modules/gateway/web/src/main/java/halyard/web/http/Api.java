@@ -138,7 +138,7 @@ public final class Api {
         }
         exchange.asked = route;
         boolean keyless = route.isPublic() && !exchange.showsKey && (!route.isForViewers() || viewers.arePublic());
-        if (keyless ? !admitKeyless(exchange) : !admit(exchange)) {
+        if (keyless ? !admitKeyless(exchange) : !admit(exchange, body)) {
             return;
         }
         ActionKind kind = route.kind;
@@ -165,18 +165,23 @@ public final class Api {
     private void act(Exchange exchange, Fields fields, Login login) {
         Route route = Objects.requireNonNull(exchange.asked);
         if (route == Route.MASS_QUOTE) {
-            sessions.use(login, sessionOf(fields), exchange, session -> session.massQuote(exchange, fields));
+            sessions.use(
+                    login,
+                    sessionOf(fields),
+                    exchange,
+                    Requests.isResubmission(fields),
+                    session -> session.massQuote(exchange, fields));
         } else if (route == Route.CHANGE_RISK) {
             callRisk(exchange, Risk.change(fields, Action.NO_ATTEMPT, core), login);
         } else if (route.kind == null) {
             MassCancel cancel = Requests.massCancel(fields, core);
             fields.requireAllRead();
-            sessions.use(login, 0, exchange, session -> session.massCancel(exchange, cancel));
+            sessions.useUnnamed(login, exchange, session -> session.massCancel(exchange, cancel));
         } else {
             Requests.Attempt attempt = Requests.attempt(route.kind, fields, core);
             int number = sessionOf(fields);
             fields.requireAllRead();
-            sessions.use(login, number, exchange, session -> session.submit(exchange, attempt));
+            sessions.use(login, number, exchange, attempt.resubmission(), session -> session.submit(exchange, attempt));
         }
     }
 
@@ -185,7 +190,7 @@ public final class Api {
     }
 
     private void callRisk(Exchange exchange, Risk.Call call, Login login) {
-        sessions.use(login, 0, exchange, session -> session.callRisk(exchange, call));
+        sessions.useUnnamed(login, exchange, session -> session.callRisk(exchange, call));
     }
 
     void query(Exchange exchange) {
@@ -203,13 +208,13 @@ public final class Api {
                 onCore(exchange, login -> {
                     Requests.OrderName name = Requests.orderName(fields, core);
                     fields.requireAllRead();
-                    sessions.use(login, 0, exchange, session -> session.askStatus(exchange, name));
+                    sessions.useUnnamed(login, exchange, session -> session.askStatus(exchange, name));
                 });
             case OPEN_ORDERS ->
                 onCore(exchange, login -> {
                     Requests.Scope scope = Requests.scope(fields, core);
                     fields.requireAllRead();
-                    sessions.use(login, 0, exchange, session -> session.askOpenOrders(exchange, scope));
+                    sessions.useUnnamed(login, exchange, session -> session.askOpenOrders(exchange, scope));
                 });
             case RISK -> onCore(exchange, login -> callRisk(exchange, Risk.question(fields, core), login));
             case FILLS -> onCore(exchange, login -> FillPage.start(fillPages, requestOf(exchange, login), fields));
@@ -299,14 +304,22 @@ public final class Api {
         });
     }
 
-    private boolean admit(Exchange exchange) {
+    private boolean admit(Exchange exchange, byte[] body) {
         Login login = authenticate(exchange);
         if (login != null && !exchange.peer().admit(login)) {
             exchange.endsConnection = true;
-            exchange.reject(RejectCause.OVERLOAD, LIMIT_RETRY_MS, null);
+            exchange.turnAway(isResubmission(Objects.requireNonNull(exchange.asked), body), LIMIT_RETRY_MS);
             return false;
         }
         return login != null;
+    }
+
+    private static boolean isResubmission(Route route, byte[] body) {
+        try {
+            return (route.kind != null || route == Route.MASS_QUOTE) && Requests.isResubmission(Fields.ofJson(body));
+        } catch (BadRequest e) {
+            return false;
+        }
     }
 
     private boolean admitKeyless(Exchange exchange) {

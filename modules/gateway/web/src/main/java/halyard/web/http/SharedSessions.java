@@ -5,7 +5,6 @@ import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Login;
 import halyard.gateway.session.GatewayCore;
-import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2IntCounterMap;
@@ -32,17 +31,22 @@ final class SharedSessions {
         this.core = core;
     }
 
+    /** Session 0, for which there is always room. */
+    void useUnnamed(Login login, Exchange exchange, Consumer<SharedSession> request) {
+        use(login, 0, exchange, false, request);
+    }
+
     /**
-     * Opens the session if need be. If there is no room for it, the exchange is rejected. One that has lost a key sends nothing
+     * Opens the session if need be. If there is no room for it, the exchange is turned away. One that has lost a key sends nothing
      * more, so another takes its place while it waits for its last answers.
      */
-    void use(Login login, int number, Exchange exchange, Consumer<SharedSession> request) {
+    void use(Login login, int number, Exchange exchange, boolean isResubmission, Consumer<SharedSession> request) {
         int firm = login.firm().id();
         int key = SessionKey.of(firm, number);
         SharedSession session = byKey.get(key);
         if (session == null && isCounted(key)) {
             if (core.isFullFor(login) || countByFirm.get(firm) >= MAX_PER_FIRM) {
-                exchange.reject(RejectCause.OVERLOAD, FULL_RETRY_MS, null);
+                exchange.turnAway(isResubmission, FULL_RETRY_MS);
                 return;
             }
             countByFirm.incrementAndGet(firm);

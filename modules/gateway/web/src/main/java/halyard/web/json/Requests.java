@@ -52,8 +52,12 @@ public final class Requests {
         if (action.hasQuantity()) {
             action.quantity = fields.steps(Field.QUANTITY, name.instrument.lot(), 1, Action.MAX_QUANTITY);
         }
-        // A client that doesn't say may well be sending an ID again, and is then owed its first outcome.
-        return new Attempt(action, name.instrument, fields.flag(Field.RESUBMISSION, true));
+        return new Attempt(action, name.instrument, isResubmission(fields));
+    }
+
+    /** A client that doesn't say may well be sending an ID again, and is then owed its first outcome. */
+    public static boolean isResubmission(Fields fields) {
+        return fields.flag(Field.RESUBMISSION, true);
     }
 
     /** A client's side of {@link #attempt}. */

@@ -109,7 +109,7 @@ public final class MassQuotes {
     public void start(Session session, Fields fields, Deadline deadline, Reply reply) {
         int account = Requests.readAccount(fields);
         ClientId id = Requests.readId(fields, Field.CLIENT_ID, new ClientId());
-        boolean resubmission = fields.flag(Field.RESUBMISSION, true);
+        boolean resubmission = Requests.isResubmission(fields);
         List<Fields> quotes = fields.quotes();
         fields.requireAllRead();
         var call = new Call(reply, deadline.answerByNs());
