@@ -94,6 +94,9 @@ public final class FeatureLevel {
     /** A request for cancel-on-disconnect covers only the orders that it has seen, and each order says whether it is tied to one. */
     public static final int SEEN_GUARDS = 9;
 
+    /** A request may give two of its client's tags for the order that began its chain. */
+    public static final int PENDING_ROOT_TAGS = 9;
+
     /** Every epoch begins at this level or above, and a node that doesn't know it is refused. */
     public static final int OLDEST_PEER = 8;
 

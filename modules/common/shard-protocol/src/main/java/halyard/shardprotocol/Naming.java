@@ -17,6 +17,7 @@ public final class Naming {
     private static final int ROOT_IS_REUSED = 8;
     private static final int HAS_CHECKED = 16;
     private static final int CHECKED_NO_ORDER = 32;
+    private static final int HAS_PENDING_ROOT_TAG = 64;
 
     public final ClientId reference = new ClientId();
     /** A report has shown the reference to be an order's first ID. */
@@ -50,6 +51,8 @@ public final class Naming {
     public int referenceClientTag;
     /** The same for the root, before it was named. */
     public int rootClientTag;
+    /** Of an older attempt at the root's order that had no answer. Either may be the one in the journal. */
+    public int pendingRootTag;
 
     /** The first ID of the order that the gateway checked a replace's terms against, or empty. */
     public final ClientId checked = new ClientId();
@@ -102,6 +105,7 @@ public final class Naming {
         readPosition = other.readPosition;
         referenceClientTag = other.referenceClientTag;
         rootClientTag = other.rootClientTag;
+        pendingRootTag = other.pendingRootTag;
         checked.set(other.checked);
         checkedNoOrder = other.checkedNoOrder;
     }
@@ -112,7 +116,8 @@ public final class Naming {
                 | (rootIsFirstId ? ROOT_IS_FIRST_ID : 0)
                 | (rootIsReused ? ROOT_IS_REUSED : 0)
                 | (checked.isEmpty() ? 0 : HAS_CHECKED)
-                | (checkedNoOrder ? CHECKED_NO_ORDER : 0));
+                | (checkedNoOrder ? CHECKED_NO_ORDER : 0)
+                | (pendingRootTag != Action.NO_ATTEMPT ? HAS_PENDING_ROOT_TAG : 0));
         reference.write(out);
         if (hasRoot()) {
             root.write(out);
@@ -129,6 +134,9 @@ public final class Naming {
         }
         if (!checked.isEmpty()) {
             checked.write(out);
+        }
+        if (pendingRootTag != Action.NO_ATTEMPT) {
+            out.writeWord(pendingRootTag, Integer.BYTES);
         }
     }
 
@@ -159,6 +167,7 @@ public final class Naming {
         if ((flags & HAS_CHECKED) != 0) {
             checked.read(in);
         }
+        pendingRootTag = (flags & HAS_PENDING_ROOT_TAG) != 0 ? (int) in.readWord(Integer.BYTES) : Action.NO_ATTEMPT;
     }
 
     private int countOf(int tag) {

@@ -265,6 +265,7 @@ class ChainRootsTest {
                 () -> generation,
                 () -> LogonPositions.NONE,
                 instrument -> 0,
+                name -> Action.NO_ATTEMPT,
                 instrument -> -instrument,
                 () -> isSharer,
                 budget,

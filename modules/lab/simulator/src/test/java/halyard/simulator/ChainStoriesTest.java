@@ -15,10 +15,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plays chain-stories.txt on each kind of connection that follows chains. */
 final class ChainStoriesTest extends FixScenario {
     private static final String SCOPE = "'account': 1, 'instrument': 'I1', ";
+    private static final String EXPIRED = ", 'deadline_ns': 1, 'resubmission': false";
 
     private record Step(String kind, String id, String namedId, boolean isRejected) {
         static Step of(String text) {
@@ -78,17 +80,45 @@ final class ChainStoriesTest extends FixScenario {
         playOverAWebSocket(story, true);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "new a, replace b a !, new a, cancel c b",
+                "new a, new a, replace b a !, cancel c b",
+                "new a !, replace b a !, new a, new a, cancel c b"
+            })
+    void withOwnTagsAndNoAckBeforeTheCancel(String story) {
+        TextCaller client = logOnByWebSocket();
+        run(500);
+        for (Step step : Stream.of(story.split(", ")).map(Step::of).toList()) {
+            client.sendMessage(message(step, true) + (step.isRejected ? EXPIRED : ""));
+        }
+        run(500);
+
+        assertThat(client.heard).contains("\"reject\"", "\"outcome\":\"rested\"");
+        assertThat(openOrders()).as("after " + client.heard).isEmpty();
+    }
+
     private void playOverAWebSocket(String story, boolean hasOwnTags) {
+        TextCaller client = logOnByWebSocket();
+        play(story, client, step -> {
+            client.sendMessage(message(step, hasOwnTags));
+            return "\"reject\"";
+        });
+    }
+
+    private TextCaller logOnByWebSocket() {
         TextCaller client = dial(Site.SOUTH);
         client.becomeWebSocket();
         run(50);
         client.sendMessage("'type': 'logon', 'session': 1, 'key': '" + SimulatedVenue.KEY + "'");
         venue.await("the logon", 5 * SimulatedVenue.SECOND, () -> client.heard.indexOf("logon_accepted") >= 0);
-        play(story, client, step -> {
-            String head = "'type': '%s', 'request': %d, ".formatted(step.isAmendment() ? step.kind : "new", ++requests);
-            client.sendMessage(head + (hasOwnTags ? "'attempt_tag': " + (1000 - requests) + ", " : "") + json(step));
-            return "\"reject\"";
-        });
+        return client;
+    }
+
+    private String message(Step step, boolean hasOwnTag) {
+        String head = "'type': '%s', 'request': %d, ".formatted(step.isAmendment() ? step.kind : "new", ++requests);
+        return head + (hasOwnTag ? "'attempt_tag': " + (1000 - requests) + ", " : "") + json(step);
     }
 
     private void play(String story, TextCaller client, Dialect dialect) {

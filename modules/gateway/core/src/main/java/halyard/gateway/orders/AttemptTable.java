@@ -191,7 +191,8 @@ final class AttemptTable {
         nextInLine = firstInLine.newer;
     }
 
-    private @Nullable Attempt firstHashedAt(Action action) {
+    @Nullable
+    Attempt firstHashedAt(Action action) {
         return oldest != null && oldest.isHashed ? search(chains.first(hashOf(action)), action) : null;
     }
 

@@ -139,6 +139,21 @@ final class Attempts {
         return table.hasAttemptsAt(action, least);
     }
 
+    /** The tag of the sender's oldest pending attempt at this very action, if it has one. */
+    int oldestTagAt(Action action, Sender sender) {
+        for (long at = ring.first(); (at = ring.nextOf(sender.key, at)) < ring.end(); ) {
+            takeFromRing(at);
+        }
+        table.hashAll();
+        Attempt oldest = null;
+        for (Attempt at = table.firstHashedAt(action); at != null; at = table.nextAt(at, action)) {
+            if (at.owner().equals(sender) && (oldest == null || at.turn < oldest.turn)) {
+                oldest = at;
+            }
+        }
+        return oldest == null ? Action.NO_ATTEMPT : oldest.action.attemptTag;
+    }
+
     /** See {@link AttemptTable#hashAll}. */
     void hashAll() {
         table.hashAll();

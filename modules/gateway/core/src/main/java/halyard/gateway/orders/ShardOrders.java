@@ -85,6 +85,11 @@ public final class ShardOrders {
         return dispatch.attempts.hasAnyOf(sender);
     }
 
+    /** The tag of the sender's oldest unanswered attempt with the action's session, scope and ID, if it has one. */
+    public int oldestTagAt(Action action, Sender sender) {
+        return dispatch.attempts.oldestTagAt(action, sender);
+    }
+
     /** Returns how long it can wait for its next turn. */
     public long work() {
         long waitNs = router.work();

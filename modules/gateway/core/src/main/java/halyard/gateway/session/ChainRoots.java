@@ -21,6 +21,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,11 @@ public final class ChainRoots {
             return !isReused() && uses.countAfterResend > namedAt;
         }
 
+        /** It is still this connection's unacked order. */
+        boolean hasNoAck() {
+            return uses.ackedAt == Long.MAX_VALUE && wasAwaitedAt(0);
+        }
+
         /** Whether an amendment that was sequenced here came ahead of its order, so that the journal will never join them. */
         boolean wasAwaitedAt(long position) {
             return !isReused() && uses.terms != UnackedOrders.NONE && position < uses.ackedAt;
@@ -102,6 +108,8 @@ public final class ChainRoots {
     private final Supplier<LogonPositions> logonPositions;
     /** Of an instrument's shard. */
     private final IntToLongFunction knownPosition;
+    /** Of the connection's oldest unanswered attempt with an action's ID. */
+    private final ToIntFunction<Action> pendingTag;
 
     /** The scope that an instrument's symbol had until the gateway heard of it. */
     private final IntUnaryOperator unheardScope;
@@ -135,6 +143,7 @@ public final class ChainRoots {
             LongSupplier generation,
             Supplier<LogonPositions> logonPositions,
             IntToLongFunction knownPosition,
+            ToIntFunction<Action> pendingTag,
             IntUnaryOperator unheardScope,
             BooleanSupplier sendsAsSharer,
             FairBudget budget,
@@ -143,6 +152,7 @@ public final class ChainRoots {
         this.generation = generation;
         this.logonPositions = logonPositions;
         this.knownPosition = knownPosition;
+        this.pendingTag = pendingTag;
         this.unheardScope = unheardScope;
         this.sendsAsSharer = sendsAsSharer;
         this.budget = budget;
@@ -343,9 +353,20 @@ public final class ChainRoots {
                 naming.readPosition = knownPosition.applyAsLong(scope.instrument);
                 naming.referenceClientTag = via.clientTag;
                 naming.rootClientTag = root.followsAResend() ? root.uses.clientTagOfResend : root.clientTag;
+                int oldest = root.hasNoAck() ? pendingTagOf(scope, root.name.id) : Action.NO_ATTEMPT;
+                naming.pendingRootTag = oldest == naming.rootClientTag ? Action.NO_ATTEMPT : oldest;
             }
         }
         return naming;
+    }
+
+    private int pendingTagOf(Action scope, ClientId id) {
+        var name = new Action();
+        name.session = session;
+        name.account = scope.account;
+        name.instrument = scope.instrument;
+        name.clientId.set(id);
+        return pendingTag.applyAsInt(name);
     }
 
     private @Nullable Link linkOfReference(Action action) {

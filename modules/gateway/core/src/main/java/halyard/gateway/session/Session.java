@@ -24,6 +24,7 @@ import halyard.gateway.reports.Recipient;
 import halyard.gateway.reports.SessionReports;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
@@ -106,6 +107,7 @@ public final class Session extends Sender implements OwnRequests {
                 tenure::generation,
                 tenure::logonPositions,
                 instrument -> core.shardOf(instrument).knownPosition(),
+                this::pendingTagOf,
                 core.directory().instruments::unheardIdOf,
                 () -> tenure.generation() == Generation.NONE && tenure.barTo(ActionKind.REPLACE) == null,
                 context.limits().chainLinks,
@@ -352,6 +354,13 @@ public final class Session extends Sender implements OwnRequests {
         action.reservation = false;
         action.sender = nameOn(shard.index);
         return shard.orders;
+    }
+
+    private int pendingTagOf(Action name) {
+        Shard shard = core.shardOf(name.instrument);
+        return shard.replicas.known.featureLevel() >= FeatureLevel.PENDING_ROOT_TAGS
+                ? shard.orders.oldestTagAt(name, this)
+                : Action.NO_ATTEMPT;
     }
 
     private void tick() {

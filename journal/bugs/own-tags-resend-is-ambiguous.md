@@ -1,0 +1,13 @@
+# With a client's own tags, resending an unanswered order made its chain ambiguous
+
+**Found by** a model tester.
+
+**How it showed.** A WebSocket sent an order, a replace that was rejected, the order again with another `attempt_tag`, and a cancel that named the replace, all before the order's ack. The cancel was invalid, and the order stayed open.
+
+**Cause.** The cancel vouched for its root by the tag of the latest attempt, and the journal had the first.
+
+**Fix.** It also gives the tag of the connection's oldest unanswered attempt. That one alone would fail when it is lost in a takeover and the resend is sequenced.
+
+**Cost.** Four more bytes in such a request, sent only at feature level 9. Looking for the attempt takes the session's unanswered ones off the gateway's plain path. That has not been timed, and happens only if a client with its own tags names an unacked amendment of an unacked order. If the attempt that is sequenced lies between those two, the chain is [still ambiguous](../firms-manual.md#ambiguous-chains). One tag for all attempts avoids that.
+
+**Test.** `ChainStoriesTest.withOwnTagsAndNoAckBeforeTheCancel`.
