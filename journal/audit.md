@@ -162,3 +162,5 @@ Neither check was changed, so both will fail again on such a machine.
 Seed 990278 ran on cc7600e5, beside 400,000 actions a second, and drew `pause-engine`, `kill-all`, `overload` and `old-disk`. Its 131,997 actions kept every promise about losses, order and outcomes, and the slowest answer took 1.88 s.
 It failed three checks. Three resubmissions of an acked FIX order were shed without a lookup, three cancels from West were shed, and the background load ended with 256,194 rows unresolved.
 All three followed `kill-all`, when [a backlog of cancels kept the venue overloaded](bugs/backlog-of-cancels-drains-slowly.md). The first two were not traced.
+
+With [pacing](pacing.md), the same seed was run twice on f6a4dcbc. Both times the background load ended with no row unresolved. Both runs were stopped after 400 s, before their checks had spoken, so the seed has not been shown to pass.
