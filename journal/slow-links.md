@@ -53,3 +53,8 @@ Times are the simulator's, for 1 MB at 150 KB/s, where the link needs 6.7 s.
 - Heartbeats take about 20 KB/s for each shard, and 10 more for each gateway core. So 24 shards need most of 1 MB/s before any order crosses.
 - A cut of over a second ends a checkpoint's copy, which then begins again.
 - What a gateway had asked for before the third site was lost still crosses, up to a socket's buffer.
+
+## A stale word kept a deaf primary
+
+Seed 653 cut only what reaches North, just after South had last said that it didn't hear West. North went by that status until the link ended, and South, which still heard North, started no takeover. Acks stopped for over 2 s.
+A backup's word that it has nobody else now counts for 960 ms after it was last heard. `SeedsTest` showed it.

@@ -86,13 +86,15 @@ final class Leadership {
 
     boolean isUnanswered(long nowNs) {
         return nowNs - answeredNs > timeouts.unansweredNs() + Peer.longestDelayNs(peers, nowNs, timeouts)
-                && !hasNobodyElse(peers[0])
-                && !hasNobodyElse(peers[1]);
+                && !hasNobodyElse(peers[0], nowNs)
+                && !hasNobodyElse(peers[1], nowNs);
     }
 
-    /** Such a backup could elect no other, so a new epoch would only repeat what is under way. Its link's end ends this. */
-    private boolean hasNobodyElse(Peer backup) {
-        return backup.heard && backup.follows(self.epoch) && backup.said.hearsThirdRaw() == 0;
+    /** Such a backup could elect no other, so a new epoch would only repeat what is under way. It may since have found the third, and hear only us. */
+    private boolean hasNobodyElse(Peer backup, long nowNs) {
+        return backup.heardWithin(nowNs, timeouts.deadLinkNs())
+                && backup.follows(self.epoch)
+                && backup.said.hearsThirdRaw() == 0;
     }
 
     /** Whether a new entry can be expected to become final soon. */

@@ -183,6 +183,8 @@ final class SlowLinkTest extends Scenario {
         Action order = send(north, 1).get(0);
 
         runUntil("the ack", 6 * SECOND, () -> venue.ackOf(order) != null);
+        slowSyncs(west, MS);
+        world.runFor(15 * SECOND); // West counts as a lost site until its hung sync has ended.
     }
 
     @ParameterizedTest
