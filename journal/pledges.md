@@ -168,6 +168,7 @@ With the calls to `Pledges` taken out as the baseline, one run of `halyard costs
 - A pledge comes 1 s after A falls silent. A restart before that halts, as does one within a round trip of the last healing.
 - A restart that takes the keeper too halts. So does one of Z's process while R is down, or of R while Z still lacks its older events.
 - If Z is lost and A returns, the shard [halts](bugs/lost-keeper-halts-two-sites.md) if the keeper's machine went down within a second of Z, or while R was down.
+- A new disk for Z [halts the shard](bugs/reboot-and-new-disk-halts-three-sites.md) if R and its keeper's machine went down with the pledge out.
 - It also halts if Z is lost within a trip of R's healing, and R had started more than once to heal.
 - A former holder and its keeper can lose acks if an operator has put both out and [both run on](bugs/outdated-keeper-seals-a-pledge.md#what-no-design-can-end).
 - While a restarted replica waits for its seal, a note can briefly say `halted` and advise `resume`.

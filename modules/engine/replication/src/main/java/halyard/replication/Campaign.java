@@ -73,10 +73,9 @@ final class Campaign {
 
     /** Returns true when this replica has just become the primary. */
     boolean work(long nowNs) {
-        // It could win only with the third's vote, and a stuck disk would keep that, and so the holder, waiting.
-        if (self.role != Role.FETCHING && self.waived == Standing.NO_SITE && pledges.voucher() != null) {
+        if (self.role != Role.FETCHING && self.waived == Standing.NO_SITE && precedence.standsAside(nowNs)) {
             if (self.role == Role.CANDIDATE) {
-                giveUp(nowNs, "its pledge's holder can lead");
+                giveUp(nowNs, self.diskStuck ? "its disk is stuck" : "its pledge's holder can lead");
             }
             return false;
         }

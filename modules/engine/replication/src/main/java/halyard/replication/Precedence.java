@@ -2,6 +2,7 @@ package halyard.replication;
 
 import halyard.journal.Journal;
 import halyard.orders.Site;
+import halyard.replication.sbe.Role;
 import halyard.replication.sbe.Stream;
 
 /** How long a replica that could win a takeover lets the others go first. Safety doesn't depend on it. */
@@ -46,6 +47,21 @@ final class Precedence {
         return end > 0
                 && nowNs - movedNs < timeouts.patienceNs() + only.delayNs(nowNs, timeouts)
                 && !isFarAheadOfAll(nowNs);
+    }
+
+    /**
+     * Whether its campaign would wait for a stuck disk, and keep a peer that can lead from standing. One that heals by its
+     * pledge could win only with the third's vote.
+     */
+    boolean standsAside(long nowNs) {
+        return pledges.voucher() != null
+                || (self.diskStuck
+                        && self.role != Role.PRIMARY
+                        && (canLead(peers[0], nowNs) || canLead(peers[1], nowNs)));
+    }
+
+    private boolean canLead(Peer peer, long nowNs) {
+        return peer.isSound() && peer.isUsable(nowNs, timeouts.takeoverNs()) && !peer.followsOnly();
     }
 
     /**

@@ -30,6 +30,24 @@ final class HungDiskTest extends PledgeScenario {
     }
 
     @Test
+    void itDoesNotHoldUpAHealingByAskingForAnEpochFirst() {
+        hang(north);
+        world.runFor(SECOND);
+        awaitPledges(south, west);
+        south.losePower();
+        world.runFor(850 * MS);
+        block(north, west);
+        world.runFor(900 * MS);
+        join(north, west);
+        world.runFor(SECOND);
+
+        south.startIfDown();
+
+        awaitRecovery(south);
+        trade(west, 1);
+    }
+
+    @Test
     void thePledgesEndOnceItWorks() {
         hang(west);
         world.runFor(SECOND);

@@ -222,6 +222,31 @@ final class NamesakeTest extends PledgeScenario {
         assertThat(Operator.resume(venue, west, Site.SOUTH)).contains(keeper.node.name() + " knows of a later tenant");
     }
 
+    /** Nobody has a namesake here, but West can't tell. */
+    @Test
+    @KnownBug("reboot-and-new-disk-halts-three-sites")
+    void aShardThatWasShutDownSiteBySiteGoesOnWithOneNewDisk() {
+        stopCleanly(south);
+        awaitPledges(north, west);
+        stopCleanly(west);
+        stopCleanly(north);
+        rebootKeeperOf(west);
+        north.tamper(FakeDisk::wipe);
+        reboot(west);
+        reboot(south);
+
+        north.startIfDown();
+
+        boolean hasGoneOn = world.runUntil(west::isServing, 5 * SECOND);
+        if (!hasGoneOn) {
+            north.tamper(FakeDisk::wipe);
+            assertThat(Operator.resume(venue, west, Site.NORTH, keeper)).isEmpty();
+            assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+            trade(south, 1);
+        }
+        assertThat(hasGoneOn).as("West serves without an operator").isTrue();
+    }
+
     /** The operator leaves out North and calls the keeper stopped, and is wrong about both. */
     @Test
     @KnownBug("outdated-keeper-seals-a-pledge")
