@@ -107,9 +107,7 @@ final class ReportStream {
             return; // No cursor may pass a report that is still unheard.
         }
         boolean isFirst = shard.position == NONE && position != NONE;
-        if (position > shard.position) {
-            savePoints.onIdleProgress();
-        }
+        savePoints.onHeartbeat(position > shard.position);
         shard.position = Math.max(shard.position, position);
         shard.era = Math.max(shard.era, era);
         if (isFirst) {

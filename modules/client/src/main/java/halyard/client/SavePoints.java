@@ -12,6 +12,7 @@ final class SavePoints {
     private final Runnable onDue;
     private long savedNs;
     private boolean isDue;
+    private boolean hasUnsavedMove;
     private boolean hasEnded;
 
     SavePoints(Loop loop, ClientListener listener, Runnable onDue) {
@@ -28,8 +29,9 @@ final class SavePoints {
         }
     }
 
-    void onIdleProgress() {
-        if (loop.nanoTime() - savedNs >= IDLE_INTERVAL_NS) {
+    void onHeartbeat(boolean hasMoved) {
+        hasUnsavedMove |= hasMoved;
+        if (hasUnsavedMove && loop.nanoTime() - savedNs >= IDLE_INTERVAL_NS) {
             onReport();
         }
     }
@@ -42,6 +44,7 @@ final class SavePoints {
 
     void save() {
         isDue = false;
+        hasUnsavedMove = false;
         savedNs = loop.nanoTime();
         if (!hasEnded) {
             listener.onSavePoint();

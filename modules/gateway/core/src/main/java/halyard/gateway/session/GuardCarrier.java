@@ -16,9 +16,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  * died. The offer says that it has seen nothing, so it can take no order that the request itself would have spared.
  */
 final class GuardCarrier {
-    /** The stream answers an offer. */
-    static final long UNNUMBERED = 0;
-
     /** A gateway that lives has told every shard in its reach well within this. */
     private static final long PATIENCE_NS = 2_000_000_000;
 
@@ -93,7 +90,14 @@ final class GuardCarrier {
             } else if (each.lacking.get(shard.index)) {
                 EraPosition none = EraPosition.START;
                 offers.add(new GuardRequest(
-                        asked.session(), UNNUMBERED, asked.generation(), asked.graceMs(), none, none, false, false));
+                        asked.session(),
+                        GuardDebts.UNNUMBERED,
+                        asked.generation(),
+                        asked.graceMs(),
+                        none,
+                        none,
+                        false,
+                        false));
             }
         }
         primary.requests.askGuards(offers, false);

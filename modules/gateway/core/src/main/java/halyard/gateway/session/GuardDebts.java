@@ -18,6 +18,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  * {@link GuardRequest} for each session.
  */
 final class GuardDebts {
+    /** Of an offer that carries another gateway's request. The stream answers it. */
+    static final long UNNUMBERED = 0;
+
     /** One connection's. */
     static final class Debt {
         final Attendance entry;
@@ -104,7 +107,7 @@ final class GuardDebts {
             putOff.add(session);
             return List.of();
         }
-        return take(session, debt -> debt.sentAs == number && number != GuardCarrier.UNNUMBERED);
+        return take(session, debt -> debt.sentAs == number && number != UNNUMBERED);
     }
 
     /** The request that had a passed generation is never answered, so the rest of it goes again. */

@@ -166,7 +166,7 @@ public final class Presence {
 
         private void announce(Attendance changed) {
             for (Shard shard : shards) {
-                shard.lease.put(changed, shard);
+                shard.lease.put(changed, shard.leased);
             }
         }
     }

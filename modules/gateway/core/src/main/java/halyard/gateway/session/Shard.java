@@ -67,6 +67,7 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
     /** It outlives this object. */
     final ShardLease lease;
 
+    final ShardLease.Leased leased;
     final ShardOrders orders;
 
     public final ShardRules rules;
@@ -108,6 +109,7 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
         queries = new Queries(context, replicas);
 
         records = new SessionRecords(context.loop(), queries);
+        leased = new ShardLease.Leased(index, replicas, records, this::era);
         rules = new ShardRules(context, instruments, replicas);
 
         ranks = new Ranks(context.loop(), queries, replicas);
@@ -168,7 +170,7 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
         long waitNs = Math.min(backlogNs, reports.work());
         records.work();
         waitNs = Math.min(waitNs, ranks.work());
-        lease.work(this);
+        lease.work(leased);
         return Math.min(waitNs, queries.waitNs());
     }
 

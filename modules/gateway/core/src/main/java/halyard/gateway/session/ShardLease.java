@@ -1,8 +1,10 @@
 package halyard.gateway.session;
 
 import halyard.gateway.base.Context;
+import halyard.gateway.queries.SessionRecords;
 import halyard.gateway.session.GuardDebts.Debt;
 import halyard.gateway.uplink.ReplicaLink;
+import halyard.gateway.uplink.Replicas;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
 import halyard.shardprotocol.PresenceEntry;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,13 @@ final class ShardLease {
     private static final long FIRST_PAUSE_NS = 1_000_000_000;
 
     private static final int MAX_DOUBLINGS = 12;
+
+    /** What it needs of its shard. The core makes those parts again when it begins the shard anew. */
+    record Leased(int index, Replicas replicas, SessionRecords records, IntSupplier eras) {
+        int era() {
+            return eras.getAsInt();
+        }
+    }
 
     /** One connection, as this shard knows it. */
     private static final class Member {
@@ -95,7 +105,7 @@ final class ShardLease {
         return next;
     }
 
-    void put(Attendance entry, Shard shard) {
+    void put(Attendance entry, Leased shard) {
         Member member = memberOf(entry);
         if (entry.asksForGuard && (entry.requests != member.requests || entry.generation > member.generation)) {
             member.requests = entry.requests;
@@ -147,7 +157,7 @@ final class ShardLease {
         debts.onHolder(session, holder);
     }
 
-    void work(Shard shard) {
+    void work(Leased shard) {
         ReplicaLink primary = shard.replicas.primary();
         long nowNs = context.clock().turnNs();
         if (primary != null) {
@@ -177,7 +187,7 @@ final class ShardLease {
     }
 
     /** Only an override can lower the level. It has then ended every connection. */
-    private void follow(Shard shard) {
+    private void follow(Leased shard) {
         boolean isNewEra = era != shard.era();
         boolean hasLevel = shard.replicas.known.featureLevel() >= FeatureLevel.SEEN_GUARDS;
         if (isNewEra) {
@@ -194,14 +204,14 @@ final class ShardLease {
         }
     }
 
-    private void owe(Debt debt, Shard shard) {
+    private void owe(Debt debt, Leased shard) {
         debts.add(debt);
         if (!isRaised) {
             level8.add(debt.entry, shard.records);
         }
     }
 
-    private void oweAgain(List<Debt> earlier, Shard shard) {
+    private void oweAgain(List<Debt> earlier, Leased shard) {
         for (Debt debt : earlier) {
             Member member = memberOf(debt.entry);
             member.requests = debt.entry.requests;
@@ -210,7 +220,7 @@ final class ShardLease {
         }
     }
 
-    private void onChange(Member member, Shard shard) {
+    private void onChange(Member member, Leased shard) {
         markUntold(member);
         if (member.entry.kind == Kind.CLOSED) {
             level8.onClosed(member.entry);
@@ -228,7 +238,7 @@ final class ShardLease {
     }
 
     /** Silence shows nothing: the client may have died before its successor ended the guard. */
-    private void askAgainForThoseWhoSpoke(Shard shard) {
+    private void askAgainForThoseWhoSpoke(Leased shard) {
         lacking.removeIf(member -> {
             boolean hasSpoken = member.entry.spokeNs() > member.lacksSinceNs;
             if (hasSpoken && !debts.has(member.entry)) {

@@ -1,12 +1,17 @@
 package halyard.fix.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Passes over the rest of a message whose CheckSum has not vouched for its BodyLength. It stops early at a trailer that another message
  * follows, since the length was then too great. It keeps no bytes, and looks for nothing inside a data field.
  */
 public final class FieldWalk {
+    static final ByteBuf START = Unpooled.wrappedBuffer("8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII));
+
     private static final int CHECKSUM_TAG = 10;
     /** No tag or length is as great. */
     private static final int NO_NUMBER = Integer.MAX_VALUE;
@@ -27,13 +32,18 @@ public final class FieldWalk {
         remaining = length;
     }
 
+    /** Whether the next so many bytes are those that a message starts with. */
+    static boolean startsAt(ByteBuf input, int length) {
+        return ByteBufUtil.equals(START, 0, input, input.readerIndex(), length);
+    }
+
     /** Skips as much of the message as is there. Returns whether it has ended. */
     public boolean passOver(ByteBuf input) {
         while (remaining > 0 && input.isReadable()) {
             if (previousTag == CHECKSUM_TAG && !isInValue && tag == 0) {
-                int length = Math.min(MessageReader.START.capacity(), input.readableBytes());
-                if (MessageReader.startsAt(input, length)) {
-                    hasMetNextMessage = length == MessageReader.START.capacity();
+                int length = Math.min(START.capacity(), input.readableBytes());
+                if (startsAt(input, length)) {
+                    hasMetNextMessage = length == START.capacity();
                     return hasMetNextMessage;
                 }
             }

@@ -1,5 +1,7 @@
 package halyard.fix.wire;
 
+import static halyard.fix.wire.FieldWalk.START;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -16,7 +18,6 @@ public final class MessageReader {
     // A MassQuote or QuoteCancel may have more.
     static final int MAX_QUOTE_BODY_LENGTH = 30_000;
 
-    static final ByteBuf START = Unpooled.wrappedBuffer("8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII));
     private static final Pattern OTHER_START = Pattern.compile("8=FIXT?\\.(?!4\\.4)\\d\\.\\d\\x01");
     private static final int MAX_LENGTH_DIGITS = 9;
     private static final int TRAILER_LENGTH = 7;
@@ -103,11 +104,6 @@ public final class MessageReader {
         return rest;
     }
 
-    /** Whether the next so many bytes are those that a message starts with. */
-    static boolean startsAt(ByteBuf input, int length) {
-        return ByteBufUtil.equals(START, 0, input, input.readerIndex(), length);
-    }
-
     private static boolean startsAnotherVersion(ByteBuf input) {
         return OTHER_START
                 .matcher(input.toString(input.readerIndex(), START.capacity(), StandardCharsets.US_ASCII))
@@ -117,7 +113,7 @@ public final class MessageReader {
     /** Of the part to read: 0 if no message starts here, and more than is readable if its length is not all here. */
     private int frameLength(ByteBuf input) {
         int start = input.readerIndex();
-        if (!startsAt(input, START.capacity())) {
+        if (!FieldWalk.startsAt(input, START.capacity())) {
             return 0;
         }
         claimedLength = 0;
