@@ -75,6 +75,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [heartbeats](heartbeats.md) | Idle sessions, the listing at a logon, and clients that all move at once. |
 | [worker-pools](worker-pools.md) | A listener and workers for each protocol, and limits that don't grow with them. |
 | [credit](credit.md) | One queue, in the gateway. |
+| [pacing](pacing.md) | An overload that ends, and falls on its cause. |
 | [noisy-firms](noisy-firms.md) | Shares by firm of a gateway's reading, replays and snapshots. |
 | [overload](overload.md) | The first release's three flow controls, and the simpler rules that collapsed. |
 | [late-orders](late-orders.md) | An expiry time for each order, and how long input has lain in a socket. |

@@ -216,6 +216,10 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A closed sharer's late order ended a guard that had been confirmed since](order-in-doubt-ends-guard.md)
 - [A sharer's cancel-on-disconnect was dropped](sharers-guard-is-dropped.md)
 - [A Python cancel ended another sender's order](python-cancel-ends-sharers-order.md)
+- [A carried request for cancel-on-disconnect spares orders that it should take](carried-guard-misses-after-any-sharer.md)
+- [An earlier sharer could still end a confirmed guard](earlier-sharer-still-releases.md)
+- [A new holder's late request overruled what was decided after it had left](late-holder-overrules-later-decisions.md)
+- [A holder freed an engine without telling it that its namesake had run](shunning-holder-frees-former-engine.md)
 
 ## Answers that name no request
 
@@ -331,7 +335,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [At a first start, the gateways' offers of the directory saturated the sequencers](seed-offers-fill-the-sequencer.md)
 - [With thousands of sessions, a gateway stopped when it first heard a shard](many-sessions-drop-links.md)
 - [A session got four times its rate limit](rate-limit-for-each-interface.md)
-- [Open: a backlog of cancels keeps an overload going](backlog-of-cancels-drains-slowly.md)
+- [A backlog of cancels kept an overload going](backlog-of-cancels-drains-slowly.md)
 - [After two or three days, a spike's random IDs were rejected](aged-index-rejects-orders.md)
 - [One firm's resubmissions of archived IDs shut other firms out](archived-resubmissions-block-others.md)
 - [A lookup of an archived order with very many fills never ended](archived-sweep-never-answered.md)
@@ -371,6 +375,10 @@ Seven families outlived every patch, and ended only when their design was replac
 - [After a skip, orders past the rate limit were rejected late for good](skip-leaks-rate-loans.md)
 - [A replica kept a sighting for each millisecond that it had to catch up](early-sightings-have-no-limit.md) †
 - [At its limit of HTTP sessions, a firm could place orders but not mass-cancel](http-session-limit-refuses-mass-cancel.md)
+- [Over HTTP, an acked order's resubmission got OVERLOAD with no lookup](http-resubmission-overload-unseen.md)
+- [One firm's cancels of ended orders got the other firms' orders rejected](one-firms-lookups-reject-others.md)
+- [Other firms' cancels denied a quiet firm its lookups](others-cancels-deny-lookups.md)
+- [An acked cancel's resubmission got OVERLOAD](resubmitted-cancel-is-not-looked-up.md)
 
 ## Replication, storage and disaster recovery
 
@@ -468,6 +476,9 @@ Seven families outlived every patch, and ended only when their design was replac
 - [After `site replace`, the old site's shards couldn't be handed over, halted or seen](replace-blocks-handover.md)
 - [`site replace` put out a replica that its shard needed](replacement-puts-out-needed-replica.md)
 - [An engine that was seeded from another site's backup couldn't be verified or backed up](seeded-engine-cannot-back-up.md)
+- [In an upgrade, a restarted gateway of 0.5.0 can't free a new engine's pledge](old-keeper-strands-new-engine.md)
+- [An engine healed by a seal that its namesake had since broken](old-seal-heals-namesake.md)
+- [After a shutdown site by site, a reboot and one new disk, a shard halts](reboot-and-new-disk-halts-three-sites.md)
 
 ## Offline tools that judge whether a folder is current
 
@@ -803,3 +814,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A Python cancel missed its order while a replace's IDs were checked](cancel-passes-id-check.md) †
 - [The chain audit expected another connection to know an invalid replace](audit-expects-invalid-link.md)
 - [Beside one hung archive, an old cursor is closed as unreadable](hung-archive-fails-old-cursor.md)
+- [A candidate with a hung disk kept the other two from electing anybody](hung-candidate-blocks-healing.md)
+- [A quiet Java session's last move was never saved](idle-move-is-never-saved.md)
+- [With a client's own tags, resending an unanswered order made its chain ambiguous](own-tags-resend-is-ambiguous.md)
+- [A successor that logged on at a lagging gateway never released the guard](successor-at-lagging-gateway-releases-nothing.md)
