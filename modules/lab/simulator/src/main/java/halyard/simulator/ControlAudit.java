@@ -128,7 +128,7 @@ final class ControlAudit {
         final List<Accepted> accepted = new ArrayList<>();
         final Set<Answered> answered = new HashSet<>();
         final Map<Long, Sweep> sweeps = new TreeMap<>();
-        final GuardAudit guards = new GuardAudit();
+        final GuardAudit guards = new GuardAudit(RandomControls::isGuarded);
         final Map<Integer, Long> sequences = new TreeMap<>();
 
         final List<StatusChange> statusChanges = new ArrayList<>();

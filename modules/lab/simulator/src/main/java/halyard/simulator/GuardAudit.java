@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /** Works out from a shard's history which orders each disconnect must spare. It keeps every order, where an engine keeps three positions. */
 final class GuardAudit {
@@ -26,12 +27,18 @@ final class GuardAudit {
         boolean takesUntied;
     }
 
+    private final IntPredicate alwaysHasOption;
     private final Map<Integer, Session> sessions = new HashMap<>();
     private final Set<Integer> guarded = new HashSet<>();
     private final Map<OrderRef, Integer> owners = new HashMap<>();
 
     /** Of the entry whose steps are being read. */
     private boolean entryTies;
+
+    /** {@code alwaysHasOption} picks the sessions whose clients all have cancel-on-disconnect. */
+    GuardAudit(IntPredicate alwaysHasOption) {
+        this.alwaysHasOption = alwaysHasOption;
+    }
 
     boolean isEmpty() {
         return guarded.isEmpty();
@@ -94,6 +101,11 @@ final class GuardAudit {
     }
 
     private void onEntry(Action action, long position) {
+        boolean mustTie =
+                !action.isByVenue() && action.kind != ActionKind.CANCEL && alwaysHasOption.test(action.session);
+        if (mustTie && (!action.ties || action.releases)) {
+            throw new SimulationFailure(action + " is untied or has released, though its client has the option");
+        }
         if (action.releases && guarded.contains(action.session)) {
             throw new SimulationFailure(action + " has released, and its session is still guarded");
         }

@@ -71,7 +71,12 @@ final class RandomControls {
             venue.tally.add(Milestone.LISTED_TRADE, 1);
         }
         venue.settle();
-        audit.verify(session -> SessionKey.number(session) >= FIRST_GUARDED_SESSION);
+        audit.verify(RandomControls::isGuarded);
+    }
+
+    /** Whether a session is one of those that trade only with cancel-on-disconnect. */
+    static boolean isGuarded(int sessionKey) {
+        return SessionKey.number(sessionKey) >= FIRST_GUARDED_SESSION;
     }
 
     private void act() {
