@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,11 @@ public final class FakeChannel extends AbstractChannel implements SocketChannel,
         super(null);
         this.link = link;
         config.setAllocator(allocator);
+    }
+
+    /** Tells a watcher each time that the channel at the far end of a client's link reads some bytes. */
+    public static void watchReadsFrom(Link client, IntConsumer watcher) {
+        ((FakeLink) client).peerReadWatcher = watcher;
     }
 
     @Override
@@ -94,6 +100,9 @@ public final class FakeChannel extends AbstractChannel implements SocketChannel,
             int length = Math.min(reads.guess(), unread.readableBytes());
             reads.lastBytesRead(length);
             reads.incMessagesRead(1);
+            if (link instanceof FakeLink fake) {
+                fake.onChannelRead(length);
+            }
             pipeline().fireChannelRead(alloc().buffer(length).writeBytes(unread, length));
         }
         unread.discardSomeReadBytes();

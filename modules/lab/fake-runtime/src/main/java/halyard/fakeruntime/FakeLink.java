@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class FakeLink extends Inlet implements Link {
 
     final Address address;
     int readPerTurn;
+    IntConsumer peerReadWatcher = bytes -> {};
 
     private final FakeNetwork network;
     private final int maxFrameLength;
@@ -170,6 +172,10 @@ final class FakeLink extends Inlet implements Link {
             handlerSource = acceptor;
             moveTo(ForwardingLoop.unwrap(to, FakeLoop.class));
         };
+    }
+
+    void onChannelRead(int bytes) {
+        Objects.requireNonNull(peer).peerReadWatcher.accept(bytes);
     }
 
     void moveTo(FakeLoop next) {

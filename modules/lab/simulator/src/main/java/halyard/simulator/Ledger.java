@@ -36,6 +36,7 @@ final class Ledger {
 
     private final Tally tally;
     private boolean closed;
+    private long furthestPosition;
     private Node lastFinal = new Node(null, 0, 0);
 
     Ledger(Tally tally) {
@@ -47,6 +48,10 @@ final class Ledger {
     /** The look to take at a replica after each of its turns. */
     Runnable watch(Site site, int tenancy, ShardReplica replica, FakeWorld world) {
         return closed ? () -> {} : new Watcher(site, tenancy, replica, world);
+    }
+
+    long furthestPosition() {
+        return furthestPosition;
     }
 
     /** Stops watching, because final batches are about to be lost on purpose. */
@@ -201,6 +206,7 @@ final class Ledger {
             }
             if (replica.position() != position) {
                 position = replica.position();
+                furthestPosition = Math.max(furthestPosition, position);
                 compareState();
             }
             if (owed != null && replica.phase() != Phase.RECOVERING && replica.phase() != Phase.DIVERGED) {

@@ -167,6 +167,14 @@ final class SimulatedVenue {
         return ackedThrough.getOrDefault(Sharding.shardOf(instrument, venue.shardCount()), 0L);
     }
 
+    /** The furthest position that any replica has matched. A matcher may be ahead of the ledger's last look. */
+    long historyEnd(int shard) {
+        return replicasOf(shard).stream()
+                .filter(SimulatedReplica::isUp)
+                .mapToLong(replica -> replica.replica().position())
+                .reduce(ledgers.get(shard).furthestPosition(), Math::max);
+    }
+
     /** The first ack that any client got for an action's ID. */
     SimulatedClient.@Nullable Answer ackOf(Action action) {
         return acks.get(ScopedId.of(action));

@@ -45,7 +45,8 @@ final class TextSimulation {
         // Chosen without a draw, so that the other seeds run as they always have.
         market = seed % 3 == 0 ? new RandomMarket(venue, false) : null;
         narrator = world.newLoop("fault", 0);
-        var textVenue = new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, venue.tally, log);
+        var textVenue =
+                new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, venue::historyEnd, venue.tally, log);
         clients = new TextClients(
                 textVenue,
                 venue.gateways.stream()

@@ -222,10 +222,12 @@ final class ChainAudit {
                 && sent.sourcesOf(named).stream().anyMatch(source -> wasSentBefore(source, request));
     }
 
-    /** A gateway takes an ID for what the journal had under it, unless the session had moved on. FIX goes by its reports even then. */
+    /** An ID counts if the journal had it when the request was read, unless the session had moved on. FIX also goes by its reports. */
     private boolean mayHaveHeardOfNamed(Request request) {
+        Sequenced named = Objects.requireNonNull(history.entry(request.namedId));
         return !surelyHasLink(request)
-                && sent.sourcesOf(Objects.requireNonNull(history.entry(request.namedId))).stream()
+                && (request.connection instanceof FixConnection || named.position() <= request.historyWhenRead)
+                && sent.sourcesOf(named).stream()
                         .anyMatch(source -> source.sentNs < request.answeredNs
                                 && !follows(source, request)
                                 && (request.connection instanceof FixConnection || !succeeds(source, request)));

@@ -2,12 +2,14 @@ package halyard.simulator.text;
 
 import static halyard.simulator.text.TextVenue.MS;
 
+import halyard.fakeruntime.FakeChannel;
 import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.simulator.text.Findings.Promise;
 import halyard.simulator.text.Request.Answer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A text client's TCP connection, and the requests on it that have no answer yet. */
 abstract class Connection implements LinkHandler {
+    private record Unread(Request request, long end) {}
+
     private static final long ANSWER_LIMIT_NS = 2000 * MS;
 
     private static final long DIAL_LIMIT_NS = 1000 * MS;
@@ -28,6 +32,9 @@ abstract class Connection implements LinkHandler {
     private final Link link;
     private final long dialledNs;
     private final List<Request> unanswered = new ArrayList<>();
+    private final ArrayDeque<Unread> unread = new ArrayDeque<>();
+    private long bytesSent;
+    private long bytesRead;
     private int messagesToLive = Integer.MAX_VALUE;
     private boolean closed;
 
@@ -43,6 +50,7 @@ abstract class Connection implements LinkHandler {
                         ? venue.random.nextInt(Site.COUNT)
                         : port.thread().zone());
         link = loop.connect(port.address(), Integer.MAX_VALUE, this);
+        FakeChannel.watchReadsFrom(link, this::onReadByGateway);
         dialledNs = venue.world.nowNs();
         log("dials " + port + " from " + Site.at(loop.zone()));
     }
@@ -92,6 +100,7 @@ abstract class Connection implements LinkHandler {
         venue.sent.add(request);
         unanswered.add(request);
         write(request);
+        unread.add(new Unread(request, bytesSent));
     }
 
     final void requireAnswersInTime() {
@@ -176,7 +185,16 @@ abstract class Connection implements LinkHandler {
         return client + " at " + port;
     }
 
+    private void onReadByGateway(int bytes) {
+        bytesRead += bytes;
+        while (!unread.isEmpty() && unread.element().end <= bytesRead) {
+            Request request = unread.remove().request;
+            request.historyWhenRead = venue.historyEnd.applyAsLong(venue.shardOf(request.action.instrument));
+        }
+    }
+
     private void sendPiece(byte[] bytes, int offset, int length) {
+        bytesSent += length;
         link.claim(length).putBytes(0, bytes, offset, length);
         link.commit(length);
     }

@@ -57,6 +57,9 @@ final class Request {
     /** Its answer said that its chain is ambiguous. */
     boolean isCalledAmbiguous;
 
+    /** How far its shard's history had got when its gateway read its last byte, or 0 if that never happened. */
+    long historyWhenRead;
+
     long answeredNs = Long.MAX_VALUE;
 
     Request(Action action, Flaw flaw, boolean isResubmission, Connection connection, long sentNs) {

@@ -8,6 +8,7 @@ import halyard.venue.Service;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public final class TextVenue {
     final int shardCount;
     final String key;
     final Tally tally;
+    /** By shard, the furthest position that any replica has matched. */
+    final IntToLongFunction historyEnd;
+
     final Findings findings = new Findings();
     final FirstForms firstForms;
     final SentRequests sent = new SentRequests();
@@ -33,13 +37,14 @@ public final class TextVenue {
             int shardCount,
             String key,
             Function<Service, List<Port>> ports,
+            IntToLongFunction historyEnd,
             Tally tally,
             Consumer<LogLine> log) {
         this.world = world;
         this.shardCount = shardCount;
         this.key = key;
         this.ports = ports;
-
+        this.historyEnd = historyEnd;
         this.tally = tally;
         this.log = log;
         firstForms = new FirstForms(findings, tally);
