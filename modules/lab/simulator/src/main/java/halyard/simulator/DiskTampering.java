@@ -12,8 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * Changes disks behind the replicas' backs. The design survives one bad disk in a shard at a time, so nothing is done
- * while a peer is still catching up from one, or has damage in its history that it has yet to find, or has a pledge
- * out whose keeper has lost its memory.
+ * while a peer is still catching up from one, or has damage in its history that it has yet to find.
  */
 final class DiskTampering {
     private record OldDisk(FakeDisk disk, Map<SimulatedReplica, Integer> hiddenFlips) {}
@@ -38,8 +37,7 @@ final class DiskTampering {
     boolean isAllowedAt(SimulatedReplica replica) {
         return replica.crew().stream()
                 .flatMap(mate -> venue.replicasOf(mate.shard).stream())
-                .noneMatch(peer -> peer.site != replica.site
-                        && (peer.hasBadDisk() || peer.needsHolder() || hiddenFlipsOf(peer) > 0));
+                .noneMatch(peer -> peer.site != replica.site && (peer.hasBadDisk() || hiddenFlipsOf(peer) > 0));
     }
 
     /** Keeps a copy for {@link #restoreOldDisk}: the first time, and then now and again. */

@@ -21,6 +21,7 @@ public enum Milestone {
     PLEDGED_RECOVERY("recoveries by a pledge", "goes on by its pledge"),
     HEALED_OUTAGE("restarts beside a lost site that healed in time, verified", null),
     STRANDED_PLEDGE("pledges left with a holder that ran on, and then offered to an empty disk", null),
+    LOST_KEEPER("halts for a rebooted keeper that an operator ended", null),
     JOURNAL_DAMAGE("damaged journals found", "the journal is damaged"),
     DETOUR("detours around a slow link", "takes the journal by way of"),
     CHECKPOINT_COPY("checkpoints copied from a peer", "jumps to position"),

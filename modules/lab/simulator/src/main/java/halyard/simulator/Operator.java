@@ -53,7 +53,11 @@ final class Operator implements LinkHandler {
 
     /** With the operator's word that a gateway is stopped, whether or not it is. */
     static String resume(SimulatedVenue venue, SimulatedReplica at, Site without, SimulatedGateway stopped) {
-        return override(venue, at, without, 1, Bool.NO, stopped.node.name());
+        return resume(venue, at, without, List.of(stopped.node.name()));
+    }
+
+    static String resume(SimulatedVenue venue, SimulatedReplica at, Site without, List<String> stopped) {
+        return override(venue, at, without, 1, Bool.NO, String.join(" ", stopped));
     }
 
     /** Like {@link #resume}, into an era that takes no orders. */

@@ -176,6 +176,7 @@ final class RandomFaults {
 
     void stop() {
         stopped = true;
+        venue.operatorsRound = new LostKeeperHalts(venue, disks, narrator)::endAny;
     }
 
     /** Ends the faults with one that the design doesn't survive, if the shard is in a state to notice it. A pledge may heal it. */
@@ -317,9 +318,7 @@ final class RandomFaults {
                         });
             case CLEAN_STOP -> replica.engine.stop(() -> afterCleanStop(replica));
             case GATEWAY_LOSS ->
-                lasting(
-                        random.nextBoolean() ? gateway.loop()::kill : gateway.loop()::killSilently,
-                        gateway::startIfDown);
+                lasting(random.nextBoolean() ? gateway.loop()::kill : silentEndOf(gateway), gateway::startIfDown);
             case GATEWAY_PAUSE -> lasting(gateway.loop()::pause, gateway.loop()::resume);
             case GATEWAY_CUT -> lasting(gateway::cutFromEngines, gateway::joinEngines);
             case GATEWAY_MOVE -> {
@@ -337,6 +336,11 @@ final class RandomFaults {
             case REPLACE_SITE -> replace(replica.site);
             case STALE_FILE -> restartOnStaleFile(venue.replica(replica.site, replica.shard), gateway);
         }
+    }
+
+    /** In most runs its keepers' memory goes too. */
+    private Runnable silentEndOf(SimulatedGateway gateway) {
+        return Math.floorMod(world.seed(), 29) < 22 ? gateway::losePower : gateway.loop()::killSilently;
     }
 
     /** What an operator stops an engine for. */

@@ -47,6 +47,7 @@ final class SimulatedGateway {
     private FakeLoop loop;
     private Host host;
     private boolean isCut;
+    private boolean hasRebooted;
 
     SimulatedGateway(FakeWorld world, Venue venue, GatewayNode node) {
         this.world = world;
@@ -98,6 +99,20 @@ final class SimulatedGateway {
     void losePower() {
         loop.killSilently();
         keeperMemories = new HashMap<>();
+        hasRebooted = true;
+    }
+
+    /** Whether its machine has lost power since the venue last settled. */
+    boolean hasRebooted() {
+        return hasRebooted;
+    }
+
+    void forgetReboot() {
+        hasRebooted = false;
+    }
+
+    void stopNamesakes() {
+        namesakes.forEach(FakeLoop::kill);
     }
 
     /** Starts it on another machine, under the same name and address. The process on the last is cut off, and runs on. */

@@ -7,7 +7,6 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.LogLine;
 import halyard.history.Archive;
-import halyard.journal.StateFile;
 import halyard.orders.Site;
 import halyard.runtime.Disk;
 import halyard.shardprotocol.sbe.Phase;
@@ -29,8 +28,6 @@ final class SimulatedReplica {
     /** A new folder is an empty one. */
     private boolean diskIsBad = true;
 
-    private boolean mayHavePledgeOut;
-    private boolean hasLostKeepers;
     private boolean mayRaiseAlarm;
     private boolean mayDiverge;
 
@@ -88,20 +85,6 @@ final class SimulatedReplica {
 
     boolean hasSoftPledgeHeldBy(SimulatedReplica holder) {
         return isPledgedTo(holder.site) && replica().pledges().isHeld();
-    }
-
-    /** Whether its disk may name a pledge. */
-    boolean mayHavePledgeOut() {
-        return mayHavePledgeOut;
-    }
-
-    void onKeepersLost() {
-        hasLostKeepers = mayHavePledgeOut;
-    }
-
-    /** Whether only the holder can end that pledge. */
-    boolean needsHolder() {
-        return hasLostKeepers;
     }
 
     /** Whether its disk was tampered with and it has not caught up since. */
@@ -204,10 +187,7 @@ final class SimulatedReplica {
     /** What to do after each turn of the present process. */
     Runnable watch() {
         Runnable look = ledger.watch(site, engine.node.tenancy(), replica(), venue.world);
-        StateFile state = replica().journal().state();
         return () -> {
-            mayHavePledgeOut = !state.pledge().isNone() || (mayHavePledgeOut && !state.isDurableButForNotes());
-            hasLostKeepers &= mayHavePledgeOut;
             if (!mayDiverge) {
                 look.run();
             }

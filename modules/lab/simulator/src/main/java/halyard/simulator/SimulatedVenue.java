@@ -65,6 +65,9 @@ final class SimulatedVenue {
     /** Whether the checks must allow for terms, calls, risk limits and desk commands. */
     boolean hasMarket;
 
+    /** Runs now and then during each wait. */
+    Runnable operatorsRound = () -> {};
+
     private final RecordWriter record = RecordWriter.inMemory();
     private final List<Consumer<LogLine>> logListeners = new ArrayList<>();
     private final Map<Integer, Long> ackedThrough = new HashMap<>();
@@ -218,17 +221,9 @@ final class SimulatedVenue {
                 .allMatch(shard -> replica(venue.homeOf(shard), shard).isIn(Phase.PRIMARY));
     }
 
-    /** A pledge whose keeper and holder have both lost all that they knew needs an operator, so that is left to stories. */
     void losePower(Site site) {
-        boolean needsKeepers = replicasIn(site).stream().anyMatch(SimulatedReplica::mayHavePledgeOut)
-                && replicas.stream().anyMatch(replica -> replica.site != site && replica.hasBadDisk());
         replicasIn(site).forEach(SimulatedReplica::losePower);
-        if (needsKeepers) {
-            gatewaysIn(site).forEach(gateway -> gateway.loop().killSilently());
-        } else {
-            gatewaysIn(site).forEach(SimulatedGateway::losePower);
-            replicasIn(site).forEach(SimulatedReplica::onKeepersLost);
-        }
+        gatewaysIn(site).forEach(SimulatedGateway::losePower);
     }
 
     /** Ends every fault, and starts what is down. */
@@ -257,6 +252,7 @@ final class SimulatedVenue {
                 throw new SimulationFailure("after " + maxNs / MS + " ms, still waiting for " + what + ": " + replicas);
             }
             world.runFor(5 * MS);
+            operatorsRound.run();
         }
     }
 
@@ -285,6 +281,7 @@ final class SimulatedVenue {
                 () -> clients.stream().allMatch(client -> client.outstanding() == 0));
         awaitAllServing();
         requireIdenticalReplicas();
+        gateways.forEach(SimulatedGateway::forgetReboot);
     }
 
     /** Waits until the replicas of each shard are at one position, and requires the same state there. */

@@ -86,6 +86,10 @@ final class Simulation {
         return Math.floorMod(world.seed(), 23) >= 19;
     }
 
+    private boolean rebootsAKeeper() {
+        return Math.floorMod(world.seed(), 23) == 18;
+    }
+
     private Tally run() {
         shapeNetwork(world);
         for (Site site : Site.values()) {
@@ -109,6 +113,10 @@ final class Simulation {
         }
         if (strandsAPledge()) {
             new StrandedPledge(venue, faults, this::orderOnEachShard).play();
+            venue.settle();
+        }
+        if (rebootsAKeeper()) {
+            new RebootedKeeper(venue, faults, this::requireAcks, this::orderOnEachShard).play();
             venue.settle();
         }
         if (random.nextInt(6) == 0) {

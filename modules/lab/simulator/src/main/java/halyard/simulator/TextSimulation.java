@@ -140,6 +140,7 @@ final class TextSimulation {
         long limitNs = world.nowNs() + RECOVERY_LIMIT_NS;
         while (!isDone.getAsBoolean() && world.nowNs() < limitNs) {
             world.runFor(50 * MS);
+            venue.operatorsRound.run();
         }
     }
 
