@@ -220,6 +220,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [An earlier sharer could still end a confirmed guard](earlier-sharer-still-releases.md)
 - [A new holder's late request overruled what was decided after it had left](late-holder-overrules-later-decisions.md)
 - [A holder freed an engine without telling it that its namesake had run](shunning-holder-frees-former-engine.md)
+- [A late holder's request cancels a sharer's later order, if an earlier holder asked last](holders-mark-hides-sharers.md)
+- [A Python cancel ends another sender's order, if the ID was named before it was sent](python-named-first-ends-sharers-order.md)
 
 ## Answers that name no request
 

@@ -1,6 +1,7 @@
 """What a request tells the venue of the order that it names."""
 
 import asyncio
+import unittest
 from unittest import mock
 
 from halyard import Ack, Unanswered
@@ -139,6 +140,15 @@ class ChainsTest(CallingTest):
 
             await self.assert_cancel_names(f"{own}1", first_id)
             await self.assert_cancel_names(f"{own}2", own)
+
+    @unittest.expectedFailure  # journal/bugs/python-named-first-ends-sharers-order.md
+    async def test_nor_is_one_that_was_named_before_it_was_sent(self) -> None:
+        await self.refused(self.replace("a", "b"))
+        await self.refused(self.new("a"))
+        self.gateway.ack("a", attempt_tag=0, origin="other")
+        await self.settle()
+
+        await self.assert_cancel_names("b", None)
 
     async def test_a_resend_may_spell_its_terms_in_another_way(self) -> None:
         await self.refused(self.new("a"))

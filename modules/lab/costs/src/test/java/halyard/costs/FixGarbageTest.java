@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What is left is the objects that follow a request and its order. Each limit is less than one more object above them. */
 class FixGarbageTest {
     private static final Map<Kind, Integer> MOST_BYTES =
-            Map.of(Kind.NEW, 920, Kind.REPLACE, 2032, Kind.CANCEL, 1712, Kind.TRADE, 1580);
+            Map.of(Kind.NEW, 920, Kind.REPLACE, 2024, Kind.CANCEL, 1704, Kind.TRADE, 1580);
 
     @Test
     void aPlainActionMakesNoMoreGarbageThanItDid(@TempDir Path folder) {

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.util.List;
 import java.util.OptionalLong;
@@ -261,6 +262,27 @@ final class SeenGuardTest extends PlainScenario {
         heal();
 
         assertThat(cancelsHeardBy(watcher)).containsExactlyInAnyOrder("old", "http");
+    }
+
+    @Test
+    @KnownBug("holders-mark-hides-sharers")
+    void butNotWhatASharerDidBeforeThatHolderAsked() {
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient earlier = logOn(Site.NORTH);
+        PlainClient late = logOn(Site.WEST);
+        cutOffWest();
+        guarded(late).close();
+        run(2000);
+        PlainClient sharer = share(Site.NORTH);
+        sharer.cancelOnDisconnect(600_000);
+        order(sharer, "sharers");
+        sharer.close();
+        earlier.cancelOnDisconnect(600_000);
+        run(500);
+
+        heal();
+
+        assertThat(cancelsHeardBy(watcher)).isEmpty();
     }
 
     @Test
