@@ -104,6 +104,10 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--brisk", description = "Sends a tenth of the peak while a site comes back, after the first time.")
     boolean brisk;
 
+    @Option(names = "--release", paramLabel = "D", description = "Runs the nodes of the release in that folder.")
+    @Nullable
+    Path release;
+
     @Mixin
     CheckBudgetOption checked = new CheckBudgetOption();
 
@@ -137,9 +141,11 @@ public final class ScenarioCommand implements Callable<Integer> {
             // Better to learn now than after the run that it can't be written.
             Files.writeString(plot, "");
         }
-        return scratch.run(
-                scenario.toString(),
-                spec.commandLine().getOut(),
-                (cluster, narrator) -> scenario.run(cluster, size, economy, limit, plot, narrator));
+        return scratch.run(scenario.toString(), spec.commandLine().getOut(), (cluster, narrator) -> {
+            if (release != null) {
+                cluster.cluster().setBuild(release);
+            }
+            return scenario.run(cluster, size, economy, limit, plot, narrator);
+        });
     }
 }

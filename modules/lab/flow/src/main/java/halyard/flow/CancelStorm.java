@@ -1,8 +1,5 @@
 package halyard.flow;
 
-import halyard.orders.Action;
-import halyard.orders.ActionKind;
-import halyard.orders.Side;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
@@ -62,12 +59,6 @@ final class CancelStorm implements Overlay {
         if (++cancelled % rested == 0) {
             cancelling = orders.get();
         }
-        Action action = row.action;
-        action.kind = ActionKind.CANCEL;
-        action.refId.set(action.clientId);
-        action.side = Side.BUY;
-        action.price = 0;
-        action.quantity = 0;
-        traders.sign(row);
+        traders.cancel(row);
     }
 }

@@ -9,6 +9,8 @@ public enum Course {
     CANCEL_STORM(2),
     RESUBMIT_STORM(2.5),
     SWEEPS(1),
+    CANCELS_AND_SWEEPS(2),
+    RESUBMITS_AND_SWEEPS(2.5),
     STOPS_AND_ICEBERGS(1),
     MASS_QUOTES(1);
 

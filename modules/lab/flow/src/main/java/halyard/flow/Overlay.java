@@ -9,4 +9,21 @@ interface Overlay {
 
     /** Sees each row that it left. */
     default void onTrading(FlowRow row) {}
+
+    /** Offers the rows that this one leaves to another. */
+    default Overlay then(Overlay next) {
+        Overlay first = this;
+        return new Overlay() {
+            @Override
+            public boolean takes(FlowRow row) {
+                return first.takes(row) || next.takes(row);
+            }
+
+            @Override
+            public void onTrading(FlowRow row) {
+                first.onTrading(row);
+                next.onTrading(row);
+            }
+        };
+    }
 }

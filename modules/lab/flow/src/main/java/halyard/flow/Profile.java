@@ -38,7 +38,11 @@ public record Profile(
     private static final double STORM_SECONDS = 3;
 
     /** When a storm is, and how many rows come before it and in it. */
-    record Storm(long fromMicros, long toMicros, long rowsBefore, long rows) {}
+    record Storm(long fromMicros, long toMicros, long rowsBefore, long rows) {
+        boolean includes(FlowRow row) {
+            return row.timeMicros >= fromMicros && row.timeMicros < toMicros;
+        }
+    }
 
     public Profile {
         phases = List.copyOf(phases);
@@ -164,6 +168,11 @@ public record Profile(
     /** The highest rate, storms included. */
     public int topRate() {
         return schedule().stream().mapToInt(Phase::rate).max().orElseThrow();
+    }
+
+    /** When the storm begins, for a course that has one. */
+    public long stormFromNs() {
+        return 1000 * storm().fromMicros();
     }
 
     /** The rows, from the start. Making them makes no garbage. */

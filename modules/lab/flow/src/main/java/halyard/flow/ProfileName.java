@@ -13,6 +13,8 @@ public enum ProfileName {
     CANCEL_STORM,
     RESUBMIT_STORM,
     SWEEPS,
+    CANCELS_AND_SWEEPS,
+    RESUBMITS_AND_SWEEPS,
     ONE_INSTRUMENT,
     MARKET_MAKERS,
     RETAIL,
@@ -21,8 +23,9 @@ public enum ProfileName {
     MASS_QUOTES;
 
     /** For a command's help, which needs a constant. */
-    public static final String ALL = "normal, spike, surge, fill, cancel-storm, resubmit-storm, sweeps, one-instrument,"
-            + " market-makers, retail, institutions, stops-and-icebergs or mass-quotes";
+    public static final String ALL = "normal, spike, surge, fill, cancel-storm, resubmit-storm, sweeps,"
+            + " cancels-and-sweeps, resubmits-and-sweeps, one-instrument, market-makers, retail, institutions,"
+            + " stops-and-icebergs or mass-quotes";
 
     private static final long FILL_ORDERS = 1_000_000;
 
@@ -52,6 +55,8 @@ public enum ProfileName {
             case CANCEL_STORM -> spike.withCourse(Course.CANCEL_STORM);
             case RESUBMIT_STORM -> spike.withCourse(Course.RESUBMIT_STORM);
             case SWEEPS -> spike.withCourse(Course.SWEEPS);
+            case CANCELS_AND_SWEEPS -> spike.withCourse(Course.CANCELS_AND_SWEEPS);
+            case RESUBMITS_AND_SWEEPS -> spike.withCourse(Course.RESUBMITS_AND_SWEEPS);
             case ONE_INSTRUMENT -> spike.withHotShare(1);
             case MARKET_MAKERS ->
                 spike.withMix(Mix.MARKET_MAKERS).withUuidShare(0).withHotShare(0.1);

@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 /** Again and again, piles up orders on one side of a book, and then takes them all with one order. */
 final class Sweeps implements Overlay {
     private static final int ORDERS = 100_000;
-    private static final long CYCLE_MICROS = 5_000_000;
     /** The pause lets the last of the pile arrive, even from West. */
     private static final double PILE_UNTIL = 0.7;
 
@@ -19,27 +18,49 @@ final class Sweeps implements Overlay {
     private static final int LOWEST_OFFER = 60_000;
     private static final int PRICE_LEVELS = 100;
 
+    enum Rhythm {
+        SLOW(5_000_000, ORDERS),
+        /** Any 3 s hold a whole pile's sweep, and a smaller one. */
+        QUICK(1_500_000, 1_000);
+
+        private final long cycleMicros;
+        /** Every second pile is drawn from this many orders up. */
+        private final int fewestOrders;
+
+        Rhythm(long cycleMicros, int fewestOrders) {
+            this.cycleMicros = cycleMicros;
+            this.fewestOrders = fewestOrders;
+        }
+    }
+
+    private final Rhythm rhythm;
     private final Traders traders;
     private final SplittableRandom random;
     /** Every part of the flow draws the same books from it. */
     private final Market books;
 
+    private final SplittableRandom sizes;
     private final long cycleMicros;
-    private final int pile;
+    private final int part;
+    private final int parts;
     private final int sweeper;
     private final boolean sweeps;
     private long cycle = -1;
     private int instrument;
     private Side side = Side.BUY;
+    private int pile;
     private int piled;
     private boolean swept;
 
-    Sweeps(Profile whole, int part, int parts, Traders traders, SplittableRandom random) {
+    Sweeps(Rhythm rhythm, Profile whole, int part, int parts, Traders traders, SplittableRandom random) {
+        this.rhythm = rhythm;
+        this.part = part;
+        this.parts = parts;
         this.traders = traders;
         this.random = random;
         books = new Market(whole, whole.hotShare(), new SplittableRandom(whole.seed()));
-        cycleMicros = Math.max(1, Math.min(CYCLE_MICROS, (long) (whole.seconds() * 1e6)));
-        pile = (ORDERS + part) / parts;
+        cycleMicros = Math.max(1, Math.min(rhythm.cycleMicros, (long) (whole.seconds() * 1e6)));
+        sizes = new SplittableRandom(whole.seed()).split();
         sweeper = whole.scope().lastAccount();
         sweeps = part == 0;
     }
@@ -49,6 +70,7 @@ final class Sweeps implements Overlay {
         for (; cycle < row.timeMicros / cycleMicros; cycle++) {
             instrument = books.drawInstrument();
             side = books.drawSide();
+            pile = ((cycle % 2 == 0 ? sizes.nextInt(rhythm.fewestOrders, ORDERS + 1) : ORDERS) + part) / parts;
             piled = 0;
             swept = !sweeps;
         }

@@ -1,8 +1,11 @@
 package halyard.flow;
 
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.Side;
 import halyard.orders.Site;
+import halyard.orders.TimeInForce;
 import java.util.SplittableRandom;
 import org.agrona.collections.Hashing;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -70,6 +73,18 @@ final class Traders {
         } else {
             action.clientId.setText(text, 0, style == Mix.IdStyle.LETTERS ? drawLetters() : count(action.account));
         }
+    }
+
+    /** Turns a row that made an order into the cancel of it. */
+    void cancel(FlowRow row) {
+        Action action = row.action;
+        action.kind = ActionKind.CANCEL;
+        action.refId.set(action.clientId);
+        action.side = Side.BUY;
+        action.timeInForce = TimeInForce.GTC;
+        action.price = 0;
+        action.quantity = 0;
+        sign(row);
     }
 
     /** Returns the text's length. */

@@ -50,7 +50,15 @@ final class TradingFlow implements FlowSource {
             case STEADY, FILL -> Overlay.NONE;
             case CANCEL_STORM -> new CancelStorm(profile, own, traders, random.split());
             case RESUBMIT_STORM -> new ResubmitStorm(profile, parts, random.split());
-            case SWEEPS -> new Sweeps(profile, part, parts, traders, random.split());
+            case SWEEPS -> new Sweeps(Sweeps.Rhythm.SLOW, profile, part, parts, traders, random.split());
+            case CANCELS_AND_SWEEPS ->
+                new Sweeps(Sweeps.Rhythm.QUICK, profile, part, parts, traders, random.split())
+                        .then(new LateCancels(profile, parts, traders, random.split()))
+                        .then(new CancelStorm(profile, own, traders, random.split()));
+            case RESUBMITS_AND_SWEEPS ->
+                new Sweeps(Sweeps.Rhythm.QUICK, profile, part, parts, traders, random.split())
+                        .then(new DeepBooks(profile, own, random.split()))
+                        .then(new ResubmitStorm(profile, parts, random.split()));
             case STOPS_AND_ICEBERGS -> new StopsAndIcebergs(random.split());
             case MASS_QUOTES -> new MassQuotes(profile.scope(), traders, random.split());
         };

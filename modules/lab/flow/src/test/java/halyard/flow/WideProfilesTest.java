@@ -117,6 +117,34 @@ class WideProfilesTest {
         assertThat(ages.stream().filter(age -> age > 5_000_000).count()).isGreaterThan(ages.size() / 10);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CANCELS_AND_SWEEPS", "RESUBMITS_AND_SWEEPS"})
+    void aStormAmongSweepsMeetsDeepBooksOldIdsAndAWholePile(ProfileName name) {
+        Profile profile = name.profile(7).withRate(200_000).withSeconds(13);
+        FlowSource source = profile.source();
+        var books = new Books(1);
+        var result = new Result();
+        var sweeps = new ArrayList<Integer>();
+        long deepest = 0;
+        int ofEndedOrders = 0;
+        for (var row = new FlowRow(); source.next(row); ) {
+            if (!row.resubmission) {
+                books.apply(row.action, result, fill -> {});
+            }
+            if (profile.storm().includes(row)) {
+                deepest = Math.max(deepest, books.openOrderCount());
+                boolean missed = row.action.kind == ActionKind.CANCEL && result.outcome != Outcome.CANCELLED;
+                ofEndedOrders += row.resubmission || missed ? 1 : 0;
+                if (row.action.quantity == Action.MAX_QUANTITY) {
+                    sweeps.add(result.fillCount);
+                }
+            }
+        }
+        assertThat(sweeps).hasSize(2).anyMatch(fills -> fills >= 100_000);
+        assertThat(deepest).isGreaterThan(300_000);
+        assertThat(ofEndedOrders).isGreaterThan(100_000);
+    }
+
     @Test
     void everyFiveSecondsOneOrderSweepsAHundredThousand() {
         FlowSource source =

@@ -13,6 +13,7 @@ import halyard.runtime.MachineMemory;
 import halyard.testbed.ClusterStatus.NodeState;
 import halyard.venue.Service;
 import halyard.venue.Venue;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -292,6 +293,14 @@ public final class LocalCluster {
     /** For the node's later starts by this object: a release's folder, or null for this program's own. */
     void setBuild(String node, @Nullable Path release) {
         processes.setBuild(node, release);
+    }
+
+    /** The same for every node. */
+    public void setBuild(Path release) {
+        if (!Files.isDirectory(release.resolve("lib"))) {
+            throw new ClusterException(release + " is no release: it has no lib folder");
+        }
+        nodes.forEach(node -> setBuild(node.name(), release.toAbsolutePath()));
     }
 
     SiteLink link(Site one, Site other) {

@@ -1,6 +1,7 @@
 package halyard.testbed;
 
 import halyard.admin.ClusterException;
+import halyard.flow.ProfileName;
 import halyard.node.Machine;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** A named failure on real processes. Each kind has its full size: how long its fault or spike lasts, and how often. */
 public enum Scenario {
     SITE_LOSS(5, 20, SiteLoss::new),
-    STORM_LOSS(9, 1, StormLoss::new),
+    STORM_LOSS(21, 1, (trial, size) -> new StormLoss(trial, size, ProfileName.CANCELS_AND_SWEEPS)),
+    RESUBMIT_LOSS(21, 1, (trial, size) -> new StormLoss(trial, size, ProfileName.RESUBMITS_AND_SWEEPS)),
+    PLAIN_STORM_LOSS(9, 1, PlainStormLoss::new),
     TRADING_DAY(10, 1, TradingDay::new),
     CROWD(10, 1, Crowd::new),
     CRASH_WITHOUT_SITE(3, 5, CrashWithoutSite::new),
