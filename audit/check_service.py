@@ -122,7 +122,7 @@ def _was_shed_unread(evidence: Evidence, bad: Attempt) -> bool:
     """A socket that is behind has all its new orders shed, so the good one next to it must have been shed with it."""
     if not _may_go_unread(evidence, bad):
         return False
-    sent = (a for a in evidence.every_attempt() if a.sent.connection == bad.sent.connection)
+    sent = evidence.attempts_beside(bad)
     orders = [a for a in sent if a is bad or (_may_go_unread(evidence, a) and evidence.is_valid(a.action))]
     at = orders.index(bad)
     return _got_overload(bad) and any(
@@ -199,7 +199,7 @@ def _may_have_expired(evidence: Evidence, attempt: Attempt) -> bool:
     """Its second starts when the gateway last found the socket empty: before a pause, or what still waits there."""
     assert attempt.answer
     connection, sent = evidence.connections[attempt.sent.connection], attempt.sent.time
-    others = [other for other in evidence.every_attempt() if other.sent.connection == attempt.sent.connection]
+    others = evidence.attempts_beside(attempt)
     # An answer shows that all before its attempt has been read, however long their own answers take.
     read = max((other.sent.time for other in others if other.answer and other.answer.time < sent), default=-1)
     starts = [other.sent.time for other in others if other.sent.time > read]

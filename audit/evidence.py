@@ -87,6 +87,9 @@ def as_told(ack: Ack) -> Ack:
 class Evidence:
     def __init__(self, entries: list[Entry]) -> None:
         self.entries = entries
+        self._by_type: dict[type, list[Entry]] = defaultdict(list)
+        for entry in entries:
+            self._by_type[type(entry.message)].append(entry)
         self.scope = next(self.each(Scope))[1]
         self.connections: dict[int, Connection] = {}
         self.attempts: dict[Key, list[Attempt]] = defaultdict(list)
@@ -97,6 +100,9 @@ class Evidence:
         for entry in entries:
             if entry.connection:
                 self._sort(entry)
+        self._by_connection: dict[int, list[Attempt]] = defaultdict(list)
+        for attempt in self._requests.values():
+            self._by_connection[attempt.sent.connection].append(attempt)
         self.shards: dict[int, list[Sequenced]] = {shard: [] for shard in range(self.scope.shards)}
         for action in sorted(self.sequenced.values(), key=lambda action: action.ack.position):
             self.shards[self.scope.shard_of(action.ack.instrument)].append(action)
@@ -116,13 +122,17 @@ class Evidence:
         return self.connections[entry.connection].entries[0].time
 
     def each(self, kind: type[Message]) -> Iterator[tuple[Entry, Message]]:
-        return ((entry, entry.message) for entry in self.entries if isinstance(entry.message, kind))
+        return ((entry, entry.message) for entry in self._by_type[kind] if isinstance(entry.message, kind))
 
     def spans(self, kind: str) -> list[tuple[str, float, float]]:
         return [(span.subject, span.start, entry.time) for entry, span in self._spans if span.kind == kind]
 
     def every_attempt(self) -> list[Attempt]:
         return list(self._requests.values())
+
+    def attempts_beside(self, attempt: Attempt) -> list[Attempt]:
+        """All those of its connection, and itself among them."""
+        return self._by_connection[attempt.sent.connection]
 
     def interface_of(self, attempt: Attempt) -> str:
         return self.connections[attempt.sent.connection].interface
