@@ -2,6 +2,73 @@
 
 The main job at full size: `halyard load --profile spike --seconds 90` on a new default venue, with no fault and no feeds. [Separate machines](time-on-separate-machines.md) have their own table, with a site's loss.
 
+## With the bug fixes of level 9, before any work on speed
+
+This is de7748d5, on a guest of 32 vCPUs (AMD EPYC), one run each. A patch notes the time at 11 points, for each batch and for one ID in 64. Times are in ms, for North's and South's clients, and include the links.
+The last three columns are the means of the typical ack (the 40th to 60th percentile) and of the slowest 1%, and the share of the slowest 1% that lost most in that phase.
+
+### The plain spike
+
+The limit is `halyard floor --bursty --rate 400000`, just before. Nothing was rejected, the generator's lag had a p99 of 0.3, and the host withheld 0.2 cores.
+
+| | the whole job | p50 | p99 | p99.9 | the last ack |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| the limit | 90 s | 2.65 | 3.12 | 3.45 | 4.0 |
+| `spike --seconds 90` | 90.1 s | 2.91 | 5.03 | 11.1 | 81 |
+| over the limit | 1.0 | 1.10 | 1.61 | 3.2 | |
+
+| phase | half | 90% | 99% | last | typical | slowest 1% | why last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| due, until the generator sends | 0.08 | 0.13 | 0.32 | 5.4 | 0.08 | 0.22 | 2% |
+| until a gateway has sent it on | 0.05 | 0.12 | 0.24 | 6.6 | 0.06 | 0.20 | 1% |
+| until it is sequenced, for half of them in the other site | 0.65 | 1.11 | 1.37 | 10 | 0.56 | 1.04 | 13% |
+| until it is synced in the gateway's site | 1.14 | 1.46 | 2.05 | 65 | 0.81 | **4.10** | 31% |
+| until it is final there | 1.38 | 2.27 | 2.80 | 52 | 1.11 | **2.24** | 26% |
+| until it is matched | 0.09 | 0.25 | 0.97 | 16 | 0.10 | **1.42** | 26% |
+| until the gateway has the event | 0.05 | 0.11 | 0.20 | 3.6 | 0.06 | 0.13 | 1% |
+| until the client has the ack | 0.12 | 0.19 | 0.35 | 4.5 | 0.12 | 0.23 | 1% |
+| **in all** | 2.90 | 3.48 | 5.00 | 79 | 2.90 | 9.59 | |
+
+The last were last by waiting for the one disk, which once stalled for 65 ms, and by the hot instrument's work: its shard has half of them.
+
+| threads of North and South | cores | computing | sending and receiving | polling | ready, with no core | asleep, waiting for |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| 4 gateway cores | 3.9 | 32% | 54% | 14% | 0.0 | |
+| 4 sequencers | 3.9 | 37% | 48% | 15% | 0.0 | |
+| 4 matchers | 1.4 | 95% | 2% | 3% | 0.0 | final batches |
+| 4 sync threads | 0.4 | | | | 0.6 | the disk, which was busy 84% of the time with 215 MB and 12,000 flushes a second |
+| all threads, with West and the test bed | 19.3 | | | | 1.6 | |
+
+Cores are from `schedstat`. The shares are from two seconds of `perf`'s samples, sorted by the kernel function's name, so a polling thread's own loop counts as computing.
+
+### A site dies as a storm begins
+
+The first version of `storm-loss` with sweeps, at 800,000/s for 3 s. This is the 5 s from the loss.
+
+The limit: the takeover takes 190 ms, and then each ack needs West's 70. What is due at the moment of the loss can be acked at about 260 ms at best.
+The first 40 ms hold 1% of these 5 s, so the least p99 is about 220 ms. It was **548**, or 2.5 times that. The last reject came after 0.5 s.
+
+| phase | half | 90% | 99% | last | typical | slowest 1% | why last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| due, until the generator sends | 0.09 | 0.35 | 24 | 56 | 0.14 | 0.15 | |
+| until a gateway reads the attempt that wins | 0.08 | 1.2 | **403** | 715 | 0.16 | **479** | 100% |
+| until that has credit, and goes to the primary | 0.00 | 8.1 | **171** | 253 | 0.00 | 49 | |
+| until the sequencer reads it | 0.19 | 2.0 | 8.6 | 21 | 0.34 | 2.4 | |
+| until it is sequenced | 0.00 | 3.1 | 16 | 63 | 0.22 | 2.4 | |
+| until it is synced in South | 0.42 | 4.3 | 15 | 74 | 0.66 | 3.7 | |
+| until West's sync is known | 72 | 78 | 94 | 105 | 72 | 81 | |
+| until it is matched | 0.54 | 7.0 | 18 | 74 | 0.68 | 8.1 | |
+| until the gateway has the event | 0.13 | 0.86 | 9.4 | 58 | 0.20 | 2.2 | |
+| until the client has the ack | 0.18 | 1.4 | 17 | 45 | 0.23 | 6.0 | |
+| **in all** | 75 | 132 | 548 | 900 | 75 | 634 | |
+
+In the storm South's six gateway cores ran 66 to 99% of the time, half of it computing, its two sequencers over 90%, and its busiest matcher up to 65%. All threads took 24 cores.
+
+**The last were last by waiting, and all were North's clients.** We had expected the emptied table of IDs, but that costs 2 to 3 ms here. The Java library gave its gateway 300 ms of silence, then rejected what it held and paused.
+So South first saw those actions 420 to 470 ms after the loss, and they then queued for credit for another 50 to 100. South's own clients had a p99 of 260 ms at worst. What must change is how they coordinate.
+
+# Earlier: release 0.5.0
+
 ## Method
 
 One guest of 32 vCPUs (Emerald Rapids) runs the three sites, the links and the load. Its speed changes by the minute although little is withheld, so that one build's median ack was 2.5 ms in one run and 2.8 in the next.
