@@ -60,6 +60,12 @@ public final class TradedValue {
         }
     }
 
+    /** Both must be known. */
+    public void add(TradedValue other) {
+        long sum = low + other.low;
+        setWords(high + other.high - 1 + (sum >>> LOW_BITS), sum & Long.MAX_VALUE);
+    }
+
     /** Takes out a fill that was added. */
     public void subtract(long price, long quantity) {
         if (isKnown()) {

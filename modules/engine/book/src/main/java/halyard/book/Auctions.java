@@ -150,13 +150,13 @@ final class Auctions {
         long offers = Book.opposite(bids);
         Result result = steps.result;
         int sell = resting.firstThrough(offers, price);
-        buys.begin(bids, Ladder.rankOf(bids, price));
-        sells.begin(offers, Ladder.rankOf(offers, price));
-        sells.beforeOrder(Long.MAX_VALUE);
+        lookAhead(buys, bids, price);
+        lookAhead(sells, offers, price);
+        sells.beforeMeeting(sell);
         for (int buy = resting.firstThrough(bids, price);
                 buy != NONE && sell != NONE;
                 buy = resting.firstThrough(bids, price)) {
-            buys.beforeOrder(Long.MAX_VALUE);
+            buys.beforeMeeting(buy);
             long at = orders.at(buy);
             steps.beginFor(book, at, ActionKind.REPLACE);
             resting.readDetails(at, result.details);
@@ -166,12 +166,20 @@ final class Auctions {
                 long quantity = Math.min(result.openQuantity, Order.openQuantity(orders.at(sell)));
                 result.openQuantity -= quantity;
                 if (!fills.trade(market, book, offers, sell, price, quantity, result)) {
-                    sells.beforeOrder(Long.MAX_VALUE);
                     sell = resting.firstThrough(offers, price);
+                    sells.beforeMeeting(sell);
                 }
             }
             endBuy(market, book, buy, result);
         }
+        buys.end();
+        sells.end();
+    }
+
+    private void lookAhead(SweepPrefetcher side, long ladder, long price) {
+        long volume = auction.volume();
+        side.ahead().list(ladder, Ladder.rankOf(ladder, price), volume < 0 ? Long.MAX_VALUE : volume);
+        side.begin();
     }
 
     private void endBuy(Market market, long book, int buy, Result result) {

@@ -123,6 +123,7 @@ public final class Books {
             quotes.enter(market, book, action, result);
         } else {
             matcher.apply(market, book, action, result);
+            parts.match().foresight.confirm(result);
             listener.onStep(StepKind.ACTION, CancelCause.NONE, action, result);
         }
         if (!market.isPlain()) {

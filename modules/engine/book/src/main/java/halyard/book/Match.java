@@ -6,6 +6,7 @@ import halyard.book.records.Ladder;
 import halyard.book.records.Order;
 import halyard.book.records.OrderTable;
 import halyard.book.records.Peaks;
+import halyard.book.resting.OrdersAhead;
 import halyard.book.resting.RestingOrders;
 import halyard.book.resting.SweepPrefetcher;
 import halyard.orders.Action;
@@ -29,6 +30,8 @@ final class Match {
     private final SweepPrefetcher sweeps;
     private final Cut cut = new Cut();
 
+    final Foresight foresight;
+
     /** What the order has left, and how much of that it would hide. */
     long open;
 
@@ -50,6 +53,7 @@ final class Match {
         orders = resting.table();
         terms = resting.terms();
         sweeps = new SweepPrefetcher(resting);
+        foresight = new Foresight(steps);
     }
 
     void beginEntry() {
@@ -76,13 +80,17 @@ final class Match {
                 isCutShort = true;
                 break;
             }
-            if (++meetings >= SweepPrefetcher.FIRST_MEETINGS) {
-                if (meetings == SweepPrefetcher.FIRST_MEETINGS) {
-                    sweeps.begin(makers, limit);
-                }
-                sweeps.beforeOrder(open);
-            }
             int maker = resting.first(makers);
+            if (++meetings >= SweepPrefetcher.FIRST_MEETINGS) {
+                if (meetings % SweepPrefetcher.FIRST_MEETINGS == 0 && sweeps.isSpent()) {
+                    OrdersAhead ahead = lookAhead(makers, limit, action, result);
+                    if (meetings == SweepPrefetcher.FIRST_MEETINGS
+                            && (ahead.count() == 0 || (ahead.lastPrice() >= lowest && ahead.lastPrice() <= highest))) {
+                        foresight.tellIfCertain(market, action, result, open, ahead);
+                    }
+                }
+                sweeps.beforeMeeting(maker);
+            }
             long at = orders.at(maker);
             long price = Ladder.price(makers, resting.levelOf(at));
             metOwn = Order.account(at) == action.account;
@@ -101,6 +109,9 @@ final class Match {
                 fills.trade(market, book, makers, maker, price, quantity, result);
             }
         }
+        if (meetings >= SweepPrefetcher.FIRST_MEETINGS) {
+            sweeps.end();
+        }
         if (result.fillCount > 0) {
             result.filledBefore = filledBefore;
             fills.count(
@@ -118,6 +129,14 @@ final class Match {
             return Outcome.CANCELLED_UNFILLED;
         }
         return open > 0 ? null : metOwn ? Outcome.CANCELLED_SELF_TRADE : Outcome.TRADED;
+    }
+
+    /** The meeting that is under way has been counted. */
+    private OrdersAhead lookAhead(long makers, long limit, Action action, Result result) {
+        int meetingsLeft = Math.max(1, maxMeetings() - meetingsOfEntry + 1);
+        sweeps.ahead().list(makers, limit, open, action.account, result.details.terms.selfTrade, meetingsLeft);
+        sweeps.begin();
+        return sweeps.ahead();
     }
 
     /** For an order that ends unfilled. Otherwise only all its cuts, which may span blocks of the history, would tell its quantity. */

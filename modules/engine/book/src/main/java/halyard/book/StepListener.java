@@ -18,6 +18,9 @@ public interface StepListener {
 
     default void onCut(Cut cut) {}
 
+    /** May come amid a large order's first fills, with the result that {@link #onStep} will have. That step has no cuts. */
+    default void onForeseen(Action action, Result result) {}
+
     /** Follows the step's fills and cuts, since its result is known only then. */
     default void onStep(StepKind kind, CancelCause cause, Action action, Result result) {}
 

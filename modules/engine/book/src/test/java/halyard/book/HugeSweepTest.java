@@ -41,6 +41,15 @@ class HugeSweepTest {
     }
 
     @Test
+    void anOwnOrderJustPastTheBoundIsNeverMet() {
+        market.buy(TAKER, "some", 100, ORDERS - MAX_MEETINGS, TimeInForce.IOC);
+        market.sell(TAKER, "own", 101, 1);
+
+        assertThat(market.buy(TAKER, "sweep", 101, ORDERS, TimeInForce.IOC).outcome)
+                .isEqualTo(Outcome.CANCELLED_UNFILLED);
+    }
+
+    @Test
     void cancelsOfItsOwnOrdersCountInAReplaceToo() {
         market.terms.selfTrade = SelfTradeMode.CANCEL_RESTING;
         market.buy(MAKER, "low", 1, 1, TimeInForce.GTC);

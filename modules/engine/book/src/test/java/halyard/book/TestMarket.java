@@ -2,6 +2,7 @@ package halyard.book;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.Fill;
 import halyard.orders.OrderTerms;
 import halyard.orders.Result;
 import halyard.orders.Side;
@@ -10,9 +11,14 @@ import org.agrona.collections.LongArrayList;
 
 /** Books with a short way to write actions. */
 final class TestMarket {
+    static final int NOT_FORESEEN = -1;
+
     final Books books;
     /** The makers of the last action. */
     final LongArrayList makerOrderIds = new LongArrayList();
+
+    /** Of the last action too. */
+    int fillsBeforeForesight;
 
     int instrument = 1;
     int session;
@@ -21,6 +27,17 @@ final class TestMarket {
 
     private final Action action = new Action();
     private final Result result = new Result();
+    private final StepListener listener = new StepListener() {
+        @Override
+        public void onFill(Fill fill) {
+            makerOrderIds.addLong(fill.makerOrderId);
+        }
+
+        @Override
+        public void onForeseen(Action sweep, Result foreseen) {
+            fillsBeforeForesight = makerOrderIds.size();
+        }
+    };
 
     TestMarket() {
         this(new Books(1));
@@ -57,7 +74,8 @@ final class TestMarket {
         action.quantity = quantity;
         action.setTerms(kind == ActionKind.NEW ? terms : OrderTerms.PLAIN);
         makerOrderIds.clear();
-        books.apply(action, result, fill -> makerOrderIds.addLong(fill.makerOrderId));
+        fillsBeforeForesight = NOT_FORESEEN;
+        books.apply(action, result, listener);
         return result;
     }
 }

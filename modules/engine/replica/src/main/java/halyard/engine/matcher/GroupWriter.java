@@ -32,6 +32,9 @@ final class GroupWriter implements StepListener {
     private boolean hasEvent;
     private boolean awaitsOffer;
 
+    /** The order whose event is written while it still trades. Its fills need not be held. */
+    private @Nullable Action foreseen;
+
     // Where the entry's action lies among the entries.
     private int from;
     private int to;
@@ -72,7 +75,11 @@ final class GroupWriter implements StepListener {
 
     @Override
     public void onFill(Fill made) {
-        held.add(made);
+        if (foreseen == null) {
+            held.add(made);
+        } else {
+            write(made, foreseen, EventReader.NO_OWNER, true);
+        }
     }
 
     @Override
@@ -81,7 +88,17 @@ final class GroupWriter implements StepListener {
     }
 
     @Override
+    public void onForeseen(Action action, Result result) {
+        onStep(StepKind.ACTION, CancelCause.NONE, action, result);
+        foreseen = action;
+    }
+
+    @Override
     public void onStep(StepKind kind, CancelCause cause, Action action, Result result) {
+        if (foreseen != null) {
+            foreseen = null;
+            return;
+        }
         joinGroup();
         awaitsOffer = kind == StepKind.BID;
         boolean isEntry = kind == StepKind.ACTION || kind == StepKind.BID;
@@ -133,13 +150,17 @@ final class GroupWriter implements StepListener {
             if (fill == null) {
                 Cut cut = held.cut;
                 sink.note(cut, events.cut(cut, reportFor(cut.order.session, cut.order.account)));
-                continue;
+            } else {
+                write(fill, action, owner, isAnswer);
             }
-            long takerReport = reportFor(action, isAnswer);
-            long ownerReport = owner == EventReader.NO_OWNER ? 0 : reportFor(owner, action.account);
-            long makerReport = reportFor(fill.makerSession, fill.makerAccount);
-            sink.note(fill, events.fill(fill, takerReport, owner, ownerReport, makerReport));
         }
+    }
+
+    private void write(Fill fill, Action taker, int owner, boolean isAnswer) {
+        long takerReport = reportFor(taker, isAnswer);
+        long ownerReport = owner == EventReader.NO_OWNER ? 0 : reportFor(owner, taker.account);
+        long makerReport = reportFor(fill.makerSession, fill.makerAccount);
+        sink.note(fill, events.fill(fill, takerReport, owner, ownerReport, makerReport));
     }
 
     /** A request that was sequenced is always answered. */
