@@ -20,7 +20,7 @@ public enum EventKind {
     static final int FILL_TAG = Action.FIRST_OTHER_TAG + 1;
     static final int LAST_FILL_TAG = Action.FIRST_OTHER_TAG + 2;
     static final int VENUE_CANCEL_TAG = Action.FIRST_OTHER_TAG + 3;
-    /** Only in an excerpt: a count of groups that were left out. */
+    /** Only in an excerpt: a count of groups that were left out. After a count of 0 come a count of fills and their quantity. */
     static final int SKIP_TAG = Action.FIRST_OTHER_TAG + 4;
     /** An epoch's start, and then {@link EventReader#positionsInDoubt}. */
     static final int DOUBTING_START_TAG = Action.FIRST_OTHER_TAG + 5;

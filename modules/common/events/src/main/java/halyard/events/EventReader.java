@@ -68,6 +68,9 @@ public final class EventReader {
     /** Of an era's start: how many positions just before it may have held other events in the history that was lost. */
     public int positionsInDoubt;
 
+    /** Of the fills that {@link #skipOmitted} last passed over. */
+    public long omittedQuantity;
+
     /** Whether its block is from before feature level 7. A repeat has no block, and doesn't say. */
     public boolean predatesLevel7;
 
@@ -104,13 +107,24 @@ public final class EventReader {
         return in.offset() - (endsStep && !endsGroup ? 1 : 0);
     }
 
-    /** Passes over any groups that an excerpt leaves out here. Call it before each {@link #next} of an excerpt. */
-    public void skipOmitted() {
-        if (in.hasMore() && in.peekByte() == EventKind.SKIP_TAG) {
-            in.readByte();
-            position += in.readVarInt() - (endsGroup ? 0 : 1);
-            endsGroup = true;
+    /**
+     * Passes over what an excerpt leaves out here. Call it before each {@link #next} of an excerpt. Returns how many fills of
+     * the latest step that is, or 0 for whole groups.
+     */
+    public int skipOmitted() {
+        if (!in.hasMore() || in.peekByte() != EventKind.SKIP_TAG) {
+            return 0;
         }
+        in.readByte();
+        int groups = in.readVarInt();
+        if (groups > 0) {
+            position += groups - (endsGroup ? 0 : 1);
+            endsGroup = true;
+            return 0;
+        }
+        int fills = in.readVarInt();
+        omittedQuantity = in.readVarLong();
+        return fills;
     }
 
     /** Reads the next event, or returns false at the end. */

@@ -28,6 +28,15 @@ public final class ExcerptWriter {
         skipped += groups;
     }
 
+    /** Leaves out the whole block, which has only fills of a step that began before it, in a group that goes on. */
+    public void skipFills(int count, long quantity) {
+        out.wrap(excerpt, length).writeByte(EventKind.SKIP_TAG);
+        out.writeVarLong(0);
+        out.writeVarLong(count);
+        out.writeVarLong(quantity);
+        length = out.offset();
+    }
+
     public void keep(DirectBuffer buffer, int start, int end) {
         noteSkipped();
         excerpt.putBytes(length, buffer, start, end - start);

@@ -97,6 +97,9 @@ public final class FeatureLevel {
     /** A request may give two of its client's tags for the order that began its chain. */
     public static final int PENDING_ROOT_TAGS = 9;
 
+    /** An excerpt may leave out fills from the middle of a step. */
+    public static final int OMITTED_FILLS = 9;
+
     /** Every epoch begins at this level or above, and a node that doesn't know it is refused. */
     public static final int OLDEST_PEER = 8;
 

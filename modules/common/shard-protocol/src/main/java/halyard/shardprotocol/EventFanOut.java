@@ -139,7 +139,7 @@ public final class EventFanOut {
             excerpt.begin(piece, block);
             for (int start = block + EventBlock.HEADER_LENGTH; start < blockEnd; start = groups.end(group++)) {
                 if ((groups.seats(group) & seat) == 0) {
-                    excerpt.skip(groups.size(group));
+                    leaveOut(group);
                 } else {
                     // A gateway's actions come in runs, which take one copy.
                     while (groups.end(group) < blockEnd && (groups.seats(group + 1) & seat) != 0) {
@@ -174,6 +174,14 @@ public final class EventFanOut {
         return nothingLength;
     }
 
+    private void leaveOut(int group) {
+        if (groups.fills(group) == 0) {
+            excerpt.skip(groups.size(group));
+        } else {
+            excerpt.skipFills(groups.fills(group), groups.quantity(group));
+        }
+    }
+
     private void takeUp(long offset, int length) {
         pieceOffset = length > 0 ? offset : NO_PIECE;
         pieceLength = length;
@@ -194,6 +202,8 @@ public final class EventFanOut {
                 sortBlock(block);
             } else if (firstNote == TopicNotes.AMID_A_STEP) {
                 groups.add(block + EventBlock.length(piece, block), ALL_SEATS);
+            } else if (EventBlock.continuesGroup(piece, block)) {
+                sortFills(block, firstNote);
             } else {
                 sortByNotes(block, firstNote);
             }
@@ -221,6 +231,18 @@ public final class EventFanOut {
             inRow++;
         }
         groups.add(block + length, seatsOfRow, inRow);
+    }
+
+    private void sortFills(int block, long firstNote) {
+        long next = firstNote;
+        long seats = 0;
+        int fills = 0;
+        for (; !TopicNotes.startsGroup(notes.get(next)); next++) {
+            long note = notes.get(next);
+            seats |= seatsOfNote(note);
+            fills += TopicNotes.instrument(note) == TopicNotes.TRADE ? 1 : 0;
+        }
+        groups.addFills(block + EventBlock.length(piece, block), seats, fills, notes.get(next + 1));
     }
 
     /** The start of a group that spans blocks goes to all, because a later fill is no use without its action. */

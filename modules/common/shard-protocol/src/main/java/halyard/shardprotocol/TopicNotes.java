@@ -4,6 +4,7 @@ import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.Cut;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Fill;
 import halyard.orders.MassCancel;
 import java.util.Arrays;
@@ -16,7 +17,10 @@ import org.agrona.DirectBuffer;
 public final class TopicNotes {
     static final int UNKNOWN = -1;
 
-    /** In place of a block's first note: it has only fills and cuts, of a step that began before it, in a group that goes on. */
+    /**
+     * In place of a block's first note: it has only fills and cuts, of a step that began before it, in a group that goes on. One
+     * that a reader can do without has notes instead: its fills', its step's, and behind the last of them its quantity.
+     */
     static final int AMID_A_STEP = -2;
 
     // In place of a note's instrument.
@@ -50,12 +54,22 @@ public final class TopicNotes {
     private boolean isLaterStep;
     private boolean hasStep;
     private boolean mustBeRead;
+    private boolean hasCut;
+    private long filledQuantity;
+
+    // Of the latest step.
+    private int stepSession;
+    private int stepInstrument;
+    private int stepOwner;
 
     public void note(Action action, int otherOwner, int startInBlock) {
         add(action.session, action.instrument, isLaterStep ? SAME_GROUP : startInBlock);
         groups += isLaterStep ? 0 : 1;
         isLaterStep = false;
         hasStep = true;
+        stepSession = action.session;
+        stepInstrument = action.instrument;
+        stepOwner = otherOwner;
         mustBeRead |= MassCancel.isStandIn(action);
         if (otherOwner != EventReader.NO_OWNER) {
             add(otherOwner, NO_INSTRUMENT, SAME_GROUP);
@@ -64,10 +78,12 @@ public final class TopicNotes {
 
     public void note(Fill fill) {
         add(fill.makerSession, TRADE, SAME_GROUP);
+        filledQuantity += fill.quantity;
     }
 
     public void note(Cut cut) {
         add(cut.order.session, NO_INSTRUMENT, SAME_GROUP);
+        hasCut = true;
     }
 
     /** The next event is in the group of the last. */
@@ -80,8 +96,8 @@ public final class TopicNotes {
         mustBeRead = true;
     }
 
-    /** Keeps the block's notes, unless one of its groups spans blocks. Offsets must rise. */
-    public void onBlock(DirectBuffer block, long offset) {
+    /** Keeps the block's notes, unless it has the start or the end of a group that spans blocks. Offsets must rise. */
+    public void onBlock(DirectBuffer block, long offset, int featureLevel) {
         long ended = EventBlock.lastCompletePosition(block, 0) - EventBlock.position(block, 0) + 1;
         if (blockCount == blockOffsets.length && blockCount < MAX_BLOCKS) {
             blockOffsets = Arrays.copyOf(blockOffsets, 2 * blockOffsets.length);
@@ -91,13 +107,24 @@ public final class TopicNotes {
         notedFrom = isNoted ? Math.min(notedFrom, offset) : offset + EventBlock.length(block, 0);
         blockOffsets[slotOf(blockCount)] = offset;
         boolean isAmidAStep = !mustBeRead && !hasStep && ended == 0;
-        firstNotes[slotOf(blockCount++)] = isNoted ? firstOpenNote : isAmidAStep ? AMID_A_STEP : UNKNOWN;
+        boolean mayBeOmitted = isAmidAStep && !hasCut && featureLevel >= FeatureLevel.OMITTED_FILLS;
+        firstNotes[slotOf(blockCount++)] =
+                isNoted || mayBeOmitted ? firstOpenNote : isAmidAStep ? AMID_A_STEP : UNKNOWN;
+        if (mayBeOmitted) {
+            add(stepSession, stepInstrument, SAME_GROUP);
+            add(stepOwner == EventReader.NO_OWNER ? stepSession : stepOwner, NO_INSTRUMENT, SAME_GROUP);
+        }
         add(0, NO_INSTRUMENT, EventBlock.HEADER_LENGTH); // It ends the last group.
+        if (mayBeOmitted) {
+            append(filledQuantity);
+        }
         firstOpenNote = noteCount;
         groups = 0;
         isLaterStep = false;
         hasStep = false;
         mustBeRead = false;
+        hasCut = false;
+        filledQuantity = 0;
     }
 
     boolean coverAllFrom(long offset) {
@@ -155,10 +182,13 @@ public final class TopicNotes {
     }
 
     private void add(int session, int instrument, int start) {
+        append(((long) session << INSTRUMENT_BITS | instrument) << START_BITS | start);
+    }
+
+    private void append(long note) {
         if (noteCount == notes.length && noteCount < MAX_NOTES) {
             notes = Arrays.copyOf(notes, 2 * notes.length);
         }
-        notes[(int) noteCount++ & (notes.length - 1)] =
-                ((long) session << INSTRUMENT_BITS | instrument) << START_BITS | start;
+        notes[(int) noteCount++ & (notes.length - 1)] = note;
     }
 }

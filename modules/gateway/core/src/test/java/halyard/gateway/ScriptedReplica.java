@@ -150,6 +150,8 @@ final class ScriptedReplica implements Duty {
     int sessionQueries;
     /** It matches, and sends no events. */
     boolean holdingEvents;
+    /** It sends no block that starts at or past this offset. */
+    int sendsBefore = Integer.MAX_VALUE;
     /** The generation that its repeats name. */
     long holder;
     /** It gives no credit back by itself. */
@@ -243,7 +245,7 @@ final class ScriptedReplica implements Duty {
         private final Map<Long, ArrayDeque<byte[]>> views = new HashMap<>();
         private final long[] taken = new long[2];
         private final long[] released = new long[2];
-        private final LinkFilter filter = new LinkFilter(new EventFanOut());
+        private final LinkFilter filter = new LinkFilter(new EventFanOut(shard.notes));
         private int following = -1;
         private int stoppedAt = -1;
 
@@ -381,8 +383,9 @@ final class ScriptedReplica implements Duty {
         }
 
         void sendEvents() {
-            while (following >= 0 && following < matchedLength) {
-                int end = shard.endOfPage(following, PAGE_BYTES, matchedLength);
+            int limit = Math.min(matchedLength, sendsBefore);
+            while (following >= 0 && following < limit) {
+                int end = shard.endOfPage(following, PAGE_BYTES, limit);
                 DirectBuffer blocks = blocksFor(filter, following, end);
                 send(frame -> new EventsEncoder()
                         .wrapAndApplyHeader(frame, 0, out)

@@ -2,12 +2,14 @@ package halyard.gateway;
 
 import halyard.book.Books;
 import halyard.events.EventBlock;
+import halyard.events.EventReader;
 import halyard.events.EventWriter;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Fill;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
@@ -16,6 +18,7 @@ import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.shardprotocol.Ranking;
+import halyard.shardprotocol.TopicNotes;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +40,9 @@ final class ScriptedShard {
 
     Books books = new Books(1);
     final ExpandableArrayBuffer history = new ExpandableArrayBuffer();
+    /** Only of actions and their fills, so other blocks are read. */
+    final TopicNotes notes = new TopicNotes();
+
     final List<ScriptedReplica> replicas = new ArrayList<>();
     int length;
     long position;
@@ -50,6 +56,7 @@ final class ScriptedShard {
     private final Map<Integer, Long> lastReportPositions = new HashMap<>();
     private final Map<Integer, SessionRecord.Stored> owners = new HashMap<>();
     private long lastRank;
+    private boolean isSequencing;
 
     ScriptedShard(LongSupplier nowMicros) {
         this.nowMicros = nowMicros;
@@ -91,13 +98,16 @@ final class ScriptedShard {
         books.apply(action, result, fill -> fill.write(out));
         int first = length;
         writer.begin(++position, epoch, nextMicros());
-        writer.action(action, result, nextReport(action.session));
+        isSequencing = true;
+        notes.note(action, EventReader.NO_OWNER, writer.action(action, result, nextReport(action.session)));
         var fill = new Fill();
         for (var in = new ByteReader().wrap(fills, 0, out.offset()); in.hasMore(); ) {
             fill.read(in);
             writer.fill(fill, nextReport(action.session), nextReport(fill.makerSession));
+            notes.note(fill);
         }
         writer.flush();
+        isSequencing = false;
         var parts = new ArrayList<byte[]>();
         for (int block = first; block < length; block += EventBlock.length(history, block)) {
             var part = new byte[EventBlock.length(history, block) - EventBlock.HEADER_LENGTH];
@@ -188,6 +198,10 @@ final class ScriptedShard {
     }
 
     private void append(DirectBuffer block, int count) {
+        if (!isSequencing) {
+            notes.noteOtherEvent();
+        }
+        notes.onBlock(block, length, FeatureLevel.CURRENT);
         history.putBytes(length, block, 0, count);
         length += count;
     }

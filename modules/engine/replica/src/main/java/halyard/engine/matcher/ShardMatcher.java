@@ -232,7 +232,7 @@ public final class ShardMatcher implements BatchMatcher.Sink {
             historyCheck.expectAgain(historyOffset, state.eventDigest, block, 0);
         }
         history.appendNoted(block, length, historyOffset);
-        topics.onBlock(block, historyOffset);
+        topics.onBlock(block, historyOffset, state.featureLevel());
         blocksInGroup = EventBlock.continuesGroup(block, 0) ? blocksInGroup + 1 : 1;
         if (blocksInGroup % LONG_GROUP_BLOCKS == 0) {
             duringLongGroup.run();

@@ -173,6 +173,50 @@ class EventFanOutTest implements BatchMatcher.Sink {
         assertThat(excerpts(noting, seats.get(0).noting.bit)).hasSize(length);
     }
 
+    @Test
+    void fromLevel9TheMiddleOfASweepGoesOnlyToThoseWhomItConcerns() {
+        state.raiseFeatureLevel(FeatureLevel.OMITTED_FILLS);
+        int taker = SessionKey.of(1, 1);
+        int maker = SessionKey.of(2, 1);
+        List<Integer> concerned =
+                List.of(taker, maker, SessionKey.of(1, 0), SessionKey.of(2, 0), Topic.TRADES, Topic.ofInstrument(1));
+        concerned.forEach(this::seatFor);
+        seatFor(SessionKey.of(1, 2));
+        seatFor(Topic.ofInstrument(2));
+        for (int i = 0; i < DEEP_BOOK; i++) {
+            add(maker, 1, Side.SELL, 3, 100);
+        }
+        match();
+        long start = state.historyOffset;
+        undealtLength = 0;
+        add(taker, 1, Side.BUY, 3 * DEEP_BOOK, 100);
+        match();
+        int second = EventBlock.length(undealt, 0);
+        int fills = 0;
+        for (var event = new EventReader().wrapBlock(undealt, second); event.next(); ) {
+            fills++;
+        }
+
+        noting.load(start + second, undecodable(second), 0, EventBlock.length(undealt, second));
+
+        for (Seat seat : seats.subList(0, concerned.size())) {
+            assertThat(excerpts(noting, seat.noting.bit)).hasSize(EventBlock.length(undealt, second));
+        }
+        var withoutTopics = new ExpandableArrayBuffer();
+        new LinkFilter(noting).dealLive(withoutTopics, 0);
+        var others = new ArrayList<DirectBuffer>(List.of(withoutTopics));
+        for (Seat seat : seats.subList(concerned.size(), seats.size())) {
+            others.add(new UnsafeBuffer(excerpts(noting, seat.noting.bit)));
+        }
+        for (DirectBuffer excerpt : others) {
+            var event = new EventReader().wrapBlock(excerpt, 0);
+            assertThat(event.skipOmitted()).isEqualTo(fills);
+            assertThat(event.omittedQuantity).isEqualTo(3L * fills);
+            assertThat(event.next()).isFalse();
+            assertThat(event.endsGroup).isFalse();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"10000, 1", "3000, 80"})
     void blocksWhoseNotesAreGoneAreRead(int batches, int actionsInEach) {
@@ -248,7 +292,7 @@ class EventFanOutTest implements BatchMatcher.Sink {
     @Override
     public void onBlock(DirectBuffer block, int length, long historyOffset) {
         continuedBlocks += EventBlock.continuesGroup(block, 0) ? 1 : 0;
-        notes.onBlock(block, historyOffset);
+        notes.onBlock(block, historyOffset, state.featureLevel());
         undealt.putBytes(undealtLength, block, 0, length);
         undealtLength += length;
     }

@@ -79,6 +79,11 @@ final class Acks {
         }
     }
 
+    /** The copy would not be whole, so its attempts get the replica's repeat, as if all of the group had been left out. */
+    void onFillsOmitted() {
+        awaitingCopy.clear();
+    }
+
     void onRepeat(long number, RepeatedGroup group) {
         Attempt attempt = attempts.find(number);
         if (attempt != null) {

@@ -178,6 +178,11 @@ public final class ShardOrders {
         }
     }
 
+    /** The live stream leaves out some fills of its latest step. */
+    public void onFillsOmitted() {
+        acks.onFillsOmitted();
+    }
+
     /** A session that was behind has been sent this action's ack. */
     public void onLateAck(EventReader event) {
         acks.onLateAck(event);

@@ -34,6 +34,9 @@ public final class Scan {
             return 0;
         }
 
+        /** The latest step has fills that it won't hear. */
+        default void onFillsOmitted() {}
+
         /** Hears each event but an epoch's start, after its reports have gone. */
         void onEvent(EventReader event, DirectBuffer buffer, int start);
     }
@@ -169,8 +172,9 @@ public final class Scan {
     }
 
     private int nextStart() {
-        event.skipOmitted();
-
+        if (group.skipOmitted()) {
+            observer.onFillsOmitted();
+        }
         return event.offset();
     }
 

@@ -328,6 +328,11 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
     }
 
     @Override
+    public void onFillsOmitted() {
+        orders.onFillsOmitted();
+    }
+
+    @Override
     public void onEvent(EventReader event, DirectBuffer buffer, int start) {
         orders.onEvent(event, buffer, start);
         if (event.kind == EventKind.CONTROL) {

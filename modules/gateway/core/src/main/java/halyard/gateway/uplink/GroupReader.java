@@ -51,9 +51,7 @@ public final class GroupReader {
             return false;
         }
         if (event.kind == EventKind.FILL) {
-            fillsRead++;
-            takerOpenQuantity -= event.fill.quantity;
-            takerFilledQuantity += event.fill.quantity;
+            countFills(1, event.fill.quantity);
         } else if (event.kind == EventKind.ACTION) {
             fillsRead = 0;
             takerFilledQuantity = event.result.filledBefore;
@@ -62,6 +60,15 @@ public final class GroupReader {
             noteRare();
         }
         return true;
+    }
+
+    /** Like {@link EventReader#skipOmitted}. Returns whether it has passed over some of the latest step's fills. */
+    public boolean skipOmitted() {
+        int fills = event.skipOmitted();
+        if (fills > 0) {
+            countFills(fills, event.omittedQuantity);
+        }
+        return fills > 0;
     }
 
     /** What the group that has just ended did to an instrument's status, if anything. */
@@ -153,6 +160,12 @@ public final class GroupReader {
         takerOpenQuantity = progress.takerOpenQuantity;
         takerFilledQuantity = progress.takerFilledQuantity;
         statusChange = progress.statusChange;
+    }
+
+    private void countFills(int fills, long quantity) {
+        fillsRead += fills;
+        takerOpenQuantity -= quantity;
+        takerFilledQuantity += quantity;
     }
 
     private void noteRare() {
