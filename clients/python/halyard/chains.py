@@ -7,6 +7,7 @@ As at a gateway, an order that is sent again with the same terms is the same ord
 
 import contextlib
 from collections import OrderedDict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from decimal import Decimal, InvalidOperation
 
@@ -36,16 +37,20 @@ class Use:
     hopes: int = 0
     # This program named it before it had sent it, so an earlier one may have.
     is_inherited: bool = False
-    # An earlier use might still have got the ID when this one was made.
-    is_contested: bool = False
     # The ID has since been given to another order.
     is_reused: bool = False
     # An earlier use of the ID, which this one may only be repeating.
     displaced: "Use | None" = None
 
+    def with_displaced(self) -> Iterator["Use"]:
+        use: Use | None = self
+        while use:
+            yield use
+            use = use.displaced
+
     def may_be_sequenced(self) -> bool:
         """By a call of this program."""
-        return self.hopes > 0 or self.is_contested
+        return any(use.hopes > 0 for use in self.with_displaced())
 
     def may_name_its_order(self) -> bool:
         return not self.is_reused and (self.is_acked or self.is_inherited or self.may_be_sequenced())
@@ -93,10 +98,13 @@ class Chains:
     def on_ack(self, name: ActionName, ack: Ack, holds_session: bool) -> None:
         if use := self._uses.get(name):
             is_predecessors = holds_session and ack.origin is None
-            if use.terms and not use.may_name_its_order() and not is_predecessors:
-                # Every call of it has failed, so this is another sender's order.
-                use.is_reused = True
-                use = self._uses[name] = Use(use.client_id)
+            if not is_predecessors:
+                for each in use.with_displaced():  # What this program resubmits, only an earlier holder can have sent.
+                    each.is_inherited &= not each.terms
+                if not use.root and not use.may_name_its_order():
+                    # Every call of it has failed, so this is another sender's.
+                    use.is_reused = True
+                    use = self._uses[name] = Use(use.client_id)
             use.is_acked = True
             if not self._may_be_ahead(use, name, ack):
                 use.root = None
@@ -128,12 +136,12 @@ class Chains:
                 earlier.terms = use.terms
             if earlier.is_acked or earlier in (use.root, named_by):
                 return earlier
-            is_twin = earlier.may_be_sequenced() and earlier.ref_id == use.ref_id
+            is_twin = (earlier.may_be_sequenced() or not earlier.root) and earlier.ref_id == use.ref_id
             if (earlier.root is use.root or is_twin) and earlier.has_terms_of(use):
                 return earlier
             earlier.is_reused = True
             if earlier.may_be_sequenced():  # Either may get the ID, so only the journal can say what it means.
-                use.root, use.is_contested = None, True
+                use.root = None
             use.displaced = earlier if earlier.is_inherited or earlier.hopes else earlier.displaced
         self._uses[name] = use
         return use

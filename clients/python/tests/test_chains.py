@@ -1,7 +1,7 @@
 """What a request tells the venue of the order that it names."""
 
 import asyncio
-import unittest
+from collections.abc import Coroutine
 from unittest import mock
 
 from halyard import Ack, Unanswered
@@ -13,6 +13,12 @@ from .scripted import until
 class ChainsTest(CallingTest):
     async def other(self, client_id: str) -> Ack:
         return await self.client.new(1, "X", "sell", 7, 9, client_id=client_id)
+
+    async def both_fail(self, *calls: Coroutine[None, None, Ack]) -> None:
+        ends = await self.send(*calls)
+        self.answer(-2, "reject")
+        self.answer(-1, "reject")
+        await ends
 
     async def assert_cancel_names(self, ref_id: str, first_id: str | None) -> None:
         await self.acked(self.cancel(ref_id, f"cancel-{len(self.gateway.requests)}"))
@@ -141,7 +147,6 @@ class ChainsTest(CallingTest):
             await self.assert_cancel_names(f"{own}1", first_id)
             await self.assert_cancel_names(f"{own}2", own)
 
-    @unittest.expectedFailure  # journal/bugs/python-named-first-ends-sharers-order.md
     async def test_nor_is_one_that_was_named_before_it_was_sent(self) -> None:
         await self.refused(self.replace("a", "b"))
         await self.refused(self.new("a"))
@@ -149,6 +154,37 @@ class ChainsTest(CallingTest):
         await self.settle()
 
         await self.assert_cancel_names("b", None)
+
+    async def test_even_if_a_later_use_of_its_id_is_that_orders_repeat(self) -> None:
+        await self.refused(self.replace("a", "b"))
+        await self.refused(self.new("a"))
+        await self.acked(self.other("a"), repeat=True, attempt_tag=0, origin="other")
+
+        await self.assert_cancel_names("b", None)
+
+    async def test_an_id_that_was_only_ever_named_may_be_anybodys(self) -> None:
+        await self.refused(self.replace("a", "b"))
+        self.gateway.ack("a", attempt_tag=0, origin="other")
+        await self.settle()
+
+        await self.assert_cancel_names("b", "a")
+
+    async def test_two_uses_of_an_id_that_have_both_failed_are_not_another_senders_order(self) -> None:
+        orders, amendments = (self.new("a"), self.other("a")), (self.replace("y", "b"), self.replace("z", "b"))
+        for own, uses in (("a", orders), ("b", amendments)):
+            await self.both_fail(*uses)
+            await self.refused(self.replace(own, f"{own}1"))
+            self.gateway.ack(own, attempt_tag=0, origin="other")
+            await self.settle()
+
+            await self.assert_cancel_names(f"{own}1", None)
+
+    async def test_but_the_later_is_still_itself_when_it_is_sent_again(self) -> None:
+        await self.both_fail(self.replace("y", "b"), self.replace("z", "b"))
+        await self.refused(self.replace("b", "c"))
+        await self.acked(self.replace("z", "b"))
+
+        await self.assert_cancel_names("c", "b")
 
     async def test_a_resend_may_spell_its_terms_in_another_way(self) -> None:
         await self.refused(self.new("a"))
