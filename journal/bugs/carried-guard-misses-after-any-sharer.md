@@ -1,22 +1,22 @@
-# A carried request for cancel-on-disconnect spares orders that it should take
+# A carried request for cancel-on-disconnect spared orders that it should take
 
-**Found by** a model tester. It is open.
+**Found by** a model tester, before feature level 9 was released.
 
-**How it shows.** A holder asks at a gateway that reaches only some shards, and that gateway dies. The others [carry the request](../seen-guards.md#a-request-that-another-shard-has) to the remaining shards. There:
+**How it showed.** A holder asked at a gateway that reached only some shards, and that gateway died. The others [carried the request](../seen-guards.md#a-request-that-another-shard-has) to the remaining shards. There:
 
-- earlier holders' untied orders stay, if a sharer has ever sent an untied order to that shard in the session;
-- it sets no period and takes no tied orders, if the last that happened to the guard was a sharer's request or release, its running out, or that holder's own earlier request. A guard that is in force still takes them, after its own period.
+- earlier holders' untied orders stayed, if a sharer had ever sent an untied order to that shard in the session;
+- it set no period and took no tied orders, if the last that happened to the guard was a sharer's request or release, its running out, or that holder's own earlier request.
 
-No heartbeat has shown those shards as `guarded` for this request. Until level 9, they got nothing of it.
+**Cause.** The offer had no position of that shard, so it named 0. Whatever a sharer did there might have come after the request, however long ago it was.
 
-**Cause.** The offer has no position of that shard, so it names 0. Whatever a sharer did there may have come after the request, however long ago it was.
+**Fix.** A holder's request is journaled with what its gateway knew of every shard, and with its connection's count of requests (`GuardOrigin`). The offer names that position, so it is judged like the request itself. The count orders a holder's two requests, for the carrier and for the shard.
 
-**Options.** None is built.
-
-| option | what it leaves or costs |
+| option | what it leaves |
 | --- | --- |
 | Forget sharers' orders when a new generation finds the session with none open. | It mends the first case only for a session that was empty just then. |
-| Cover holders' and sharers' untied orders apart. | Another bit in each order, and a third list in each sweep. It leaves the second case. |
-| Journal every shard's positions with a request. | It mends both, but an entry grows with the shards. |
+| Cover holders' and sharers' untied orders apart. | The second case. It also takes another bit in each order. |
+| Let the carrier work out a position from its own streams. | It can't tell how long the request was on its way. |
 
-**Test.** `CarriedGuardTest.anOldOrderOfASharerSparesNothing` and `aGuardThatRanOutEarlierSparesNothing` are expected to fail.
+**Cost.** Such a request grows by 2 to 7 bytes for each shard, on every shard. With 4 shards that is about 100 bytes in all, but it grows with the square: up to 450 KB with 256. No order pays.
+
+**Test.** `CarriedGuardTest`. `CarriedGuardSearchTest` plays random stories in which the gateway dies, or in which the request comes both ways.

@@ -8,9 +8,11 @@
 
 **Fix.** The guard keeps the position that confirmed it (`GuardScope.confirmedAt`). Any request confirms it if its client is there and finds its own period in force. A repeat is journaled if the guard is unconfirmed.
 
-**Still open.** A guard from level 8 is unconfirmed until a client asks again or logs on again with the option. Until then any connection's first order without the option releases it, as at level 8.
-Gateways could ask again at the raise. But a successor that had logged on between the first request and the raise would then release nothing, and lose orders that it should keep.
+Level 8 doesn't keep where a guard was asked for. So at the raise, each gateway confirms its connected clients' guards as of what it knew when they asked.
+Simply asking again was weighed. A successor that had logged on between the request and the raise would then release nothing, and lose orders that it should keep.
 
-**Cost.** A few bytes for each guard in a checkpoint, and one entry when an order has put a guard back.
+**What remains.** Level 8's rule still holds if the client left before the raise, or if nothing was journaled on that shard between the sharer's logon and the request.
 
-**Test.** `SeenGuardTest.anEarlierSharerReleasesNothingAfterAHoldersBarrier` and `norOnceAnOrderHasTakenTheGuardBack`. `RaisedGuardTest.anEarlierSharerReleasesNoGuardFromBeforeTheRaise` is expected to fail.
+**Cost.** A few bytes for each guard in a checkpoint. One entry when an order has put a guard back, and one for each guard at the raise.
+
+**Test.** `SeenGuardTest.anEarlierSharerReleasesNothingAfterAHoldersBarrier` and `norOnceAnOrderHasTakenTheGuardBack`. `RaisedGuardTest.anEarlierSharerReleasesNoGuardFromBeforeTheRaise` and `butOneThatCameBetweenTheRequestAndTheRaiseDoes`.

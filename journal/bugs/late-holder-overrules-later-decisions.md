@@ -6,9 +6,6 @@
 
 **Cause.** The request's generation was journaled first, and that cleared the session's mark, so the request was never late. A generation gives an order among holders only.
 
-**Fix.** The mark says whether a holder's request or release made it, and a new generation clears no other kind (`GuardMarks.lasting`).
-Two marks were weighed. A sharer's would then outlive a holder's request that had seen it, and make every later carried request stale.
-
-**Cost.** One bit of the mark, from level 9. A [carried request](carried-guard-misses-after-any-sharer.md) has seen nothing, so it is now stale behind such a mark.
+**Fix.** A new generation clears only what holders decided. At first one bit of the mark said so, and [that was not enough](holders-mark-hides-sharers.md).
 
 **Test.** `SeenGuardTest.aNewHoldersLateRequestOverrulesNothingThatSharersDidAfterIt`. `GuardPromises` had excused this case, and no longer does.

@@ -9,15 +9,25 @@ package halyard.orders;
  * @param isCurrent its client had outlived all that was last decided of the guard. So it sets the period, and covers tied orders.
  * @param core the random number of the gateway core that sent it, which orders its own requests
  * @param isPresent its connection was still there
+ * @param isOfLevel8 the guard has had it since before {@link FeatureLevel#SEEN_GUARDS}, so it only confirms that as of {@code asked}
  */
 public record GuardDecision(
-        int session, int graceMs, long generation, long asked, boolean isCurrent, long core, boolean isPresent)
+        int session,
+        int graceMs,
+        long generation,
+        long asked,
+        boolean isCurrent,
+        long core,
+        boolean isPresent,
+        boolean isOfLevel8,
+        GuardOrigin origin)
         implements Control {
     /** Of a request that a gateway has carried from another shard. */
     public static final long NO_CORE = 0;
 
     private static final int CURRENT = 1;
     private static final int PRESENT = 2;
+    private static final int OF_LEVEL_8 = 4;
 
     public GuardDecision {
         if (session <= 0 || SessionKey.number(session) == 0 || Setting.Guard.problem(graceMs) != null) {
@@ -39,15 +49,18 @@ public record GuardDecision(
                 in.readVarLong(),
                 (flags & CURRENT) != 0,
                 in.readWord(Long.BYTES),
-                (flags & PRESENT) != 0);
+                (flags & PRESENT) != 0,
+                (flags & OF_LEVEL_8) != 0,
+                GuardOrigin.read(in));
     }
 
     void writeFields(ByteWriter out) {
-        out.writeByte((isCurrent ? CURRENT : 0) | (isPresent ? PRESENT : 0));
+        out.writeByte((isCurrent ? CURRENT : 0) | (isPresent ? PRESENT : 0) | (isOfLevel8 ? OF_LEVEL_8 : 0));
         out.writeVarLong(session);
         out.writeVarLong(graceMs);
         out.writeVarLong(generation);
         out.writeVarLong(asked);
         out.writeWord(core, Long.BYTES);
+        origin.write(out);
     }
 }

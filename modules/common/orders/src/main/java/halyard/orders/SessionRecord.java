@@ -28,6 +28,7 @@ public record SessionRecord(
     private static final int NAMES_HOLDERS = 2;
     private static final int HAS_GUARD_MARK = 4;
     private static final int HAS_UNTIED_ORDERS = 8;
+    private static final int HAS_LASTING_MARK = 16;
 
     /** A value, with the position, epoch and time of the entry that set it. */
     public record Stored(SessionValue value, long position, int epoch, long timeMicros) {
@@ -65,6 +66,7 @@ public record SessionRecord(
                 EncodedLists.readCounted(in, Stored::read),
                 new GuardMarks(
                         (flags & HAS_GUARD_MARK) != 0 ? in.readWord(Long.BYTES) : 0,
+                        (flags & HAS_LASTING_MARK) != 0 ? in.readVarLong() : 0,
                         (flags & HAS_UNTIED_ORDERS) != 0 ? in.readVarLong() : 0,
                         (flags & HAS_UNTIED_ORDERS) != 0 ? in.readVarLong() : 0),
                 (flags & NAMES_HOLDERS) != 0);
@@ -89,10 +91,14 @@ public record SessionRecord(
         out.writeByte((firmHasFormerNotes ? HAS_FORMER_NOTES : 0)
                 | (namesHolders ? NAMES_HOLDERS : 0)
                 | (guardMarks.decided() != 0 ? HAS_GUARD_MARK : 0)
+                | (guardMarks.lasting() != 0 ? HAS_LASTING_MARK : 0)
                 | (hasUntiedOrders ? HAS_UNTIED_ORDERS : 0));
         EncodedLists.writeCounted(values, Stored::write, out);
         if (guardMarks.decided() != 0) {
             out.writeWord(guardMarks.decided(), Long.BYTES);
+        }
+        if (guardMarks.lasting() != 0) {
+            out.writeVarLong(guardMarks.lasting());
         }
         if (hasUntiedOrders) {
             out.writeVarLong(guardMarks.holdersOrder());

@@ -274,14 +274,14 @@ public sealed interface Setting extends Control {
         public Guard after(GuardDecision request, long position) {
             Guard set = withPeriodOf(request);
             boolean isConfirmed = request.isPresent() && set.tiedGraceMs() == request.graceMs();
-            return isConfirmed ? new Guard(session, set.graceMs, set.scope.confirmed(position)) : set;
+            long confirmedAt = request.isOfLevel8() ? request.asked() : position;
+            return isConfirmed ? new Guard(session, set.graceMs, set.scope.confirmed(confirmedAt)) : set;
         }
 
         /** A stale request changes no period, and starts a guard that takes nothing until it is {@link #covering}. */
         private Guard withPeriodOf(GuardDecision request) {
             if (request.isCurrent()) {
-                var set = new GuardScope(false, scope.coveredAt(), request.core(), scope.confirmedAt());
-                return new Guard(session, request.graceMs(), set);
+                return new Guard(session, request.graceMs(), scope.setBy(request));
             }
             return isDefault() ? new Guard(session, request.graceMs(), GuardScope.NOTHING) : this;
         }

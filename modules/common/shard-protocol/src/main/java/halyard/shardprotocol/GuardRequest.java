@@ -2,6 +2,8 @@ package halyard.shardprotocol;
 
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.EraPosition;
+import halyard.orders.GuardOrigin;
 import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
@@ -16,7 +18,7 @@ import halyard.orders.Setting;
  * @param asked what the gateway knew when the latest of them asked
  * @param heard what it knew at their last message
  * @param isPresent one of them is still here
- * @param isRepeat each has had an answer, lacks its guard, and has spoken since
+ * @param reason the first that any of them has
  */
 public record GuardRequest(
         int session,
@@ -26,8 +28,19 @@ public record GuardRequest(
         EraPosition asked,
         EraPosition heard,
         boolean isPresent,
-        boolean isRepeat) {
-    public static final int MAX_IN_A_MESSAGE = 1024;
+        Reason reason,
+        GuardOrigin origin) {
+    public enum Reason {
+        /** It has had no answer. */
+        ASKED,
+        /** It has had one, lacks its guard, and has spoken since. */
+        LACKS,
+        /** It got its guard at feature level 8, which didn't keep where. */
+        RAISED
+    }
+
+    /** They fit a frame, each with the positions of the most shards. */
+    public static final int MAX_IN_A_MESSAGE = 256;
 
     /** In an answer, in place of a period. */
     public static final int NOT_JUDGED = -1;
@@ -50,7 +63,16 @@ public record GuardRequest(
                 EraPosition.read(in),
                 EraPosition.read(in),
                 in.readByte() != 0,
-                in.readByte() != 0);
+                readReason(in),
+                GuardOrigin.read(in));
+    }
+
+    private static Reason readReason(ByteReader in) {
+        int code = in.readVarInt();
+        if (code < 0 || code >= Reason.values().length) {
+            throw new MalformedDataException("no request for cancel-on-disconnect has the reason " + code);
+        }
+        return Reason.values()[code];
     }
 
     public void write(ByteWriter out) {
@@ -61,6 +83,7 @@ public record GuardRequest(
         asked.write(out);
         heard.write(out);
         out.writeByte(isPresent ? 1 : 0);
-        out.writeByte(isRepeat ? 1 : 0);
+        out.writeVarLong(reason.ordinal());
+        origin.write(out);
     }
 }

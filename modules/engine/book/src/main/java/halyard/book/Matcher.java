@@ -155,9 +155,6 @@ final class Matcher {
             return reserves ? Outcome.RESERVED : Outcome.REFUSED_NO_OPEN_ORDER;
         }
         long at = orders.at(order);
-        if (action.ties && !disconnected.includes(at)) {
-            takeTieOf(action, book, order);
-        }
         steps.describe(at, result);
         Outcome refusal = refusals.ofAmendment(market, book, action, at);
         long open = openQuantityAskedFor(action, at);
@@ -175,7 +172,15 @@ final class Matcher {
         if (steps.describesOrders && action.kind == ActionKind.REDUCE) {
             result.orderPrice = resting.limitOf(resting.ladderOf(book, at), at);
         }
+        tieIfAsked(action, book, order);
         return shrink(book, order, action, open, result);
+    }
+
+    /** For an amendment that nothing refuses. A disconnect that is under way has judged the order already. */
+    private void tieIfAsked(Action action, long book, int order) {
+        if (action.ties && !disconnected.includes(orders.at(order))) {
+            takeTieOf(action, book, order);
+        }
     }
 
     /** An action has no say in another session's cancel-on-disconnect. */
@@ -229,6 +234,7 @@ final class Matcher {
             result.openQuantity = Order.openQuantity(at);
             return refusal;
         }
+        tieIfAsked(action, book, order);
         resting.withdraw(resting.ladderOf(book, at), order, at);
         result.orderSession = Order.session(at);
         if (result.details.exists) {

@@ -34,8 +34,7 @@ class MemoryBudgetTest {
     private static final long MB = 1 << 20;
     private static final long LEAST_DEFAULT_HEAP = MemoryBudget.LEAST_DEFAULT_HEAP_MB * MB;
     private static final long PARTLY_USED_PAGES = 2 * MB;
-    /** It has 80 bytes, and six blocks of 256 rows fit a page. */
-    private static final long ROW_OF_A_SESSION = 86;
+    private static final long ROW_OF_A_SESSION = 64;
 
     private static final int A_SESSION_FOR_EACH = Integer.MAX_VALUE;
     /** Books that were collected during a measurement would hide what it adds. */

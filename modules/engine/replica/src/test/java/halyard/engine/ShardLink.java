@@ -14,6 +14,8 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
+import halyard.orders.EraPosition;
+import halyard.orders.GuardOrigin;
 import halyard.orders.MassCancel;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
@@ -25,7 +27,6 @@ import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
-import halyard.shardprotocol.EraPosition;
 import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.PresenceEntry;
@@ -320,7 +321,8 @@ public final class ShardLink implements LinkHandler {
                 .putChanges(bytes, 0, bytes.length)
                 .limit());
         var seenAll = new EraPosition(0, Long.MAX_VALUE);
-        var request = new GuardRequest(session, 1, 0, graceMs, seenAll, seenAll, true, false);
+        var request = new GuardRequest(
+                session, 1, 0, graceMs, seenAll, seenAll, true, GuardRequest.Reason.ASKED, GuardOrigin.OF_SHARER);
         byte[] asked = EncodedLists.encode(List.of(request), GuardRequest::write);
         send(frame -> new AskGuardsEncoder()
                 .wrapAndApplyHeader(frame, 0, out)

@@ -12,7 +12,9 @@ import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.EraPosition;
 import halyard.orders.GuardDecision;
+import halyard.orders.GuardOrigin;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
 import halyard.orders.Result;
@@ -40,7 +42,8 @@ class CodecFuzzTest {
                 new Control.Disconnect(List.of(1, 2)),
                 new Control.CancelOrder(7, 3, 1, request.id()),
                 new Control.EndSweep(7),
-                new GuardDecision(1, 500, 3, 7, true, -1, true),
+                new GuardDecision(
+                        1, 500, 3, 7, true, -1, true, false, new GuardOrigin(2, true, List.of(new EraPosition(1, 7)))),
                 new Setting.Guard(1, 500).covering(7),
                 new Control.Swept(7, CancelCause.MASS_CANCEL, 1, request, 2));
         Stream<Consumer<EventWriter>> controls =

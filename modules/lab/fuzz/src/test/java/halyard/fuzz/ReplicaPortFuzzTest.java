@@ -7,10 +7,11 @@ import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.EncodedLists;
+import halyard.orders.EraPosition;
+import halyard.orders.GuardOrigin;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
-import halyard.shardprotocol.EraPosition;
 import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.SubmitEntry;
@@ -263,7 +264,16 @@ class ReplicaPortFuzzTest {
         });
         var seen = new EraPosition(0, 7);
         byte[] guards = EncodedLists.encode(
-                List.of(new GuardRequest(SessionKey.of(1, 9), 1, 1, 500, seen, seen, true, false)),
+                List.of(new GuardRequest(
+                        SessionKey.of(1, 9),
+                        1,
+                        1,
+                        500,
+                        seen,
+                        seen,
+                        true,
+                        GuardRequest.Reason.ASKED,
+                        new GuardOrigin(1, false, List.of(seen, seen)))),
                 GuardRequest::write);
         byte[] askGuards = Frames.encode(frame -> new AskGuardsEncoder()
                 .wrapAndApplyHeader(frame, 0, header)

@@ -93,9 +93,12 @@ final class GuardAudit {
         }
         var order = new OrderRef(action.instrument, event.result.orderId);
         boolean isOwn = owners.computeIfAbsent(order, first -> action.session) == action.session;
-        if (isOwn && action.kind == ActionKind.NEW && !event.result.outcome.isRefusal()) {
+        if (!isOwn || event.result.outcome.isRefusal()) {
+            return;
+        }
+        if (action.kind == ActionKind.NEW) {
             sessionOf(action.session).isTied.put(order, entryTies);
-        } else if (isOwn && action.hasRef() && entryTies && !isOrderInADisconnect.getAsBoolean()) {
+        } else if (action.hasRef() && entryTies && !isOrderInADisconnect.getAsBoolean()) {
             sessionOf(action.session).isTied.put(order, true);
         }
     }

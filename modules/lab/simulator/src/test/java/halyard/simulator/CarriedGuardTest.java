@@ -2,21 +2,17 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
-import halyard.orders.Sharding;
 import halyard.orders.Site;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway dies when only shard 0 has a holder's request for cancel-on-disconnect. */
 final class CarriedGuardTest extends PlainScenario {
-    private static final int ON_SHARD_1 = IntStream.rangeClosed(1, SimulatedVenue.INSTRUMENTS)
-            .filter(instrument -> Sharding.shardOf(instrument, 2) == 1)
-            .findFirst()
-            .orElseThrow();
+    private static final int ON_SHARD_1 = firstInstrumentOn(1, 2);
 
     @Override
     int shardCount() {
@@ -38,7 +34,6 @@ final class CarriedGuardTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("carried-guard-misses-after-any-sharer")
     void anOldOrderOfASharerSparesNothing() {
         PlainClient sharer = orderOnShard1(share(Site.SOUTH), "gone");
         sharer.cancel("cancel", "gone");
@@ -52,7 +47,6 @@ final class CarriedGuardTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("carried-guard-misses-after-any-sharer")
     void aGuardThatRanOutEarlierSparesNothing() {
         PlainClient watcher = share(Site.SOUTH);
         PlainClient earlier = logOn(Site.NORTH);
@@ -83,6 +77,25 @@ final class CarriedGuardTest extends PlainScenario {
         run(9000);
 
         assertThat(watcher.heard).containsExactly("new RESTED");
+    }
+
+    /** Its gateway never hears that the first has been carried. */
+    @ParameterizedTest
+    @CsvSource({"600000, 500, 100", "600000, 500, 3000", "500, 600000, 100"})
+    void ofAHoldersTwoRequestsTheLaterCounts(int firstMs, int secondMs, int apartMs) {
+        PlainClient watcher = share(Site.SOUTH);
+        orderOnShard1(logOn(Site.NORTH), "old").close();
+        PlainClient asker = logOn(Site.WEST);
+        cutWestFromShard(1);
+        asker.cancelOnDisconnect(firstMs);
+        run(apartMs);
+
+        asker.cancelOnDisconnect(secondMs);
+        run(200);
+        venue.gateway(Site.WEST).loop().kill();
+        run(9000);
+
+        assertThat(watcher.heard.contains("old DISCONNECT")).isEqualTo(secondMs == 500);
     }
 
     @Test

@@ -113,7 +113,7 @@ final class GuardPromises {
             return; // A quote's other side.
         }
         cancelledMs = nowMs;
-        requireAbsence(order, nowMs);
+        requireAbsence(order, gone.isTied, nowMs);
         if (!gone.isTied) {
             assertThat(connections)
                     .as("one that had seen %s, or came after its holder", order)
@@ -180,14 +180,28 @@ final class GuardPromises {
                 .isEmpty();
     }
 
-    private void requireAbsence(String order, long nowMs) {
+    private void requireAbsence(String order, boolean isTied, long nowMs) {
         List<Connection> askers =
                 connections.stream().filter(each -> each.graceMs != 0).toList();
         assertThat(askers).as("those who asked for %s to go", order).isNotEmpty();
-        int shortestMs = askers.stream().mapToInt(each -> each.graceMs).min().orElseThrow();
+        int shortestMs = askers.stream()
+                .filter(each -> !isTied || askers.stream().noneMatch(other -> hasReplacedPeriodOf(each, other)))
+                .mapToInt(each -> each.graceMs)
+                .min()
+                .orElseThrow();
         assertThat(askers)
                 .as("those who were present within %d ms of the cancel of %s", shortestMs, order)
                 .noneMatch(each -> each.guardedMs != NEVER && each.heardMs > nowMs - shortestMs + BLUR_MS);
+    }
+
+    /** No generation puts a request behind that of a sharer who asked after its client's last message. */
+    private boolean hasReplacedPeriodOf(Connection earlier, Connection sharer) {
+        return sharer.generation == 0
+                && sharer.guardedMs != NEVER
+                && sharer.knewUntilMs == sharer.askedMs
+                && sharer.askedMs > Math.max(raisedMs, earlier.spokeMs + HEARTBEAT_AGE_MS)
+                && startedGuards.stream()
+                        .noneMatch(start -> earlier.equals(start.sent.by) && start.heardMs > sharer.askedMs);
     }
 
     /** A generation that the shard had yet to hear of comes after all that an earlier holder did. */

@@ -49,6 +49,8 @@ final class PlainClient implements LinkHandler {
     boolean reachable;
     /** By its last heartbeat's first shard. */
     boolean guarded;
+
+    int guardedShard;
     /** For what it sends next. */
     long attemptTag;
 
@@ -254,7 +256,7 @@ final class PlainClient implements LinkHandler {
             case HeartbeatDecoder.TEMPLATE_ID ->
                 new HeartbeatDecoder().wrapAndApplyHeader(frame, 0, in).shards().forEach(shard -> {
                     reachable = shard.reachable() == Bool.YES;
-                    guarded = shard.shard() == 0 ? shard.guarded() == Bool.YES : guarded;
+                    guarded = shard.shard() == guardedShard ? shard.guarded() == Bool.YES : guarded;
                 });
             case AckDecoder.TEMPLATE_ID -> {
                 var ack = new AckDecoder().wrapAndApplyHeader(frame, 0, in);

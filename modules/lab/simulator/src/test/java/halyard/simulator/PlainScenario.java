@@ -5,12 +5,16 @@ import static halyard.simulator.SimulatedVenue.MS;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Sharding;
 import halyard.orders.Site;
+import halyard.runtime.Address;
 import halyard.venue.Service;
 import halyard.venue.Tuning;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** One shard, led by North, for stories about one session whose connections are {@link PlainClient}s. */
@@ -47,6 +51,13 @@ abstract class PlainScenario {
                 tiny.markEvery(),
                 tiny.reservedDiskBytes(),
                 tiny.maxOpenOrders());
+    }
+
+    static int firstInstrumentOn(int shard, int shards) {
+        return IntStream.rangeClosed(1, SimulatedVenue.INSTRUMENTS)
+                .filter(instrument -> Sharding.shardOf(instrument, shards) == shard)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** If not, each test calls {@link #openAt}. */
@@ -121,6 +132,15 @@ abstract class PlainScenario {
             venue.gateway(site).serveText();
             run(500);
         }
+    }
+
+    /** Its gateway, until that {@linkplain SimulatedGateway#joinEngines joins} them again. */
+    final void cutWestFromShard(int shard) {
+        SimulatedGateway west = venue.gateway(Site.WEST);
+        List<Address> lost = west.file().engines().stream()
+                .map(engine -> engine.addressOf(shard))
+                .toList();
+        west.loop().setRedirect(address -> lost.contains(address) ? new Address("nowhere", 1) : address);
     }
 
     final void run(long ms) {

@@ -2,7 +2,6 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.FeatureLevel;
 import halyard.orders.LevelRaise;
 import halyard.orders.Site;
@@ -69,7 +68,6 @@ final class RaisedGuardTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("earlier-sharer-still-releases")
     void anEarlierSharerReleasesNoGuardFromBeforeTheRaise() {
         PlainClient earlier = share(Site.SOUTH);
         PlainClient client = logOnWithOrder(Site.NORTH);
@@ -82,6 +80,21 @@ final class RaisedGuardTest extends PlainScenario {
         run(1000);
 
         assertThat(earlier.heard).contains("order DISCONNECT");
+    }
+
+    @Test
+    void butOneThatCameBetweenTheRequestAndTheRaiseDoes() {
+        PlainClient client = logOnWithOrder(Site.NORTH);
+        client.cancelOnDisconnect(500);
+        run(200);
+        PlainClient successor = share(Site.SOUTH);
+        raise();
+        client.close();
+
+        successor.buy("untied");
+        run(1000);
+
+        assertThat(successor.heard).containsExactly("untied RESTED");
     }
 
     @Test

@@ -2,7 +2,6 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.util.List;
 import java.util.OptionalLong;
@@ -264,9 +263,9 @@ final class SeenGuardTest extends PlainScenario {
         assertThat(cancelsHeardBy(watcher)).containsExactlyInAnyOrder("old", "http");
     }
 
-    @Test
-    @KnownBug("holders-mark-hides-sharers")
-    void butNotWhatASharerDidBeforeThatHolderAsked() {
+    @ParameterizedTest
+    @ValueSource(strings = {"asks", "releases", "asks in the same message"})
+    void butNotWhatASharerDidBeforeThatHolder(String deed) {
         PlainClient watcher = share(Site.SOUTH);
         PlainClient earlier = logOn(Site.NORTH);
         PlainClient late = logOn(Site.WEST);
@@ -274,15 +273,39 @@ final class SeenGuardTest extends PlainScenario {
         guarded(late).close();
         run(2000);
         PlainClient sharer = share(Site.NORTH);
+        if (deed.equals("asks in the same message")) {
+            earlier.cancelOnDisconnect(600_000);
+        }
         sharer.cancelOnDisconnect(600_000);
         order(sharer, "sharers");
         sharer.close();
-        earlier.cancelOnDisconnect(600_000);
+        if (deed.equals("asks")) {
+            earlier.cancelOnDisconnect(600_000);
+        } else if (deed.equals("releases")) {
+            order(earlier, "untied");
+        }
         run(500);
 
         heal();
 
-        assertThat(cancelsHeardBy(watcher)).isEmpty();
+        assertThat(cancelsHeardBy(watcher)).doesNotContain("sharers");
+    }
+
+    @Test
+    void aCoresOwnRequestDoesNotPutItsNextSharerBehindAHolder() {
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient sharer = share(Site.WEST);
+        sharer.cancelOnDisconnect(600_000);
+        run(200);
+        cutOffWest();
+        guarded(sharer).close();
+        run(2000);
+        logOn(Site.NORTH).barrier("barrier", 0);
+        overHttp("http");
+
+        heal();
+
+        assertThat(watcher.heard).containsExactly("http RESTED");
     }
 
     @Test

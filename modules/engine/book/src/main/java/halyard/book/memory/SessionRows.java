@@ -31,9 +31,10 @@ public final class SessionRows {
         /** Tells a view whether the session's record has changed since it was opened. It is 0 if there is no record. */
         STAMP,
         RANK,
-        // No order needs these, so they lie apart.
+        // No order needs these, so they lie in blocks of their own.
         GENERATION_POSITION,
-        GUARD_MARK;
+        GUARD_MARK,
+        LASTING_GUARD_MARK;
 
         /** These have 32 bits and no sign, so that a row fits a cache line. */
         private boolean isNarrow() {
@@ -55,7 +56,7 @@ public final class SessionRows {
     public static final int END = -1;
 
     private static final int ROW_BYTES = Column.RANK.offset() + Integer.BYTES;
-    private static final int COLD_ROW_BYTES = Column.GUARD_MARK.offset() + Long.BYTES;
+    private static final int COLD_ROW_BYTES = Column.LASTING_GUARD_MARK.offset() + Long.BYTES;
     // A column's ordinal is no constant to the compiler.
     private static final int ORDERS = Column.ORDERS.offset();
     private static final int REPORT_NUMBER = Column.REPORT_NUMBER.offset();
@@ -65,9 +66,8 @@ public final class SessionRows {
     private static final int SHARERS_ORDER = Column.SHARERS_ORDER.offset();
 
     private static final int BLOCK_ROWS = 256;
-    private static final int COLD_ROWS_AT = BLOCK_ROWS * ROW_BYTES;
-    private static final int BLOCK_BYTES = COLD_ROWS_AT + BLOCK_ROWS * COLD_ROW_BYTES;
-    private static final long[] NO_BLOCKS = new long[(SessionKey.MAX_NUMBER + 1) / BLOCK_ROWS];
+    private static final int FIRST_COLD_BLOCK = (SessionKey.MAX_NUMBER + 1) / BLOCK_ROWS;
+    private static final long[] NO_BLOCKS = new long[2 * FIRST_COLD_BLOCK];
 
     final Pages source;
     private final List<ByteBuffer> pages = new ArrayList<>();
@@ -85,7 +85,7 @@ public final class SessionRows {
     }
 
     public long get(int session, Column column) {
-        long block = blockOf(session);
+        long block = blockOf(session, column.isCold());
         if (block == 0) {
             return 0;
         }
@@ -98,8 +98,8 @@ public final class SessionRows {
     }
 
     public void set(int session, Column column, long value) {
-        long block = blockOf(session);
-        long place = placeIn(block != 0 ? block : addBlock(session), session, column);
+        long block = blockOf(session, column.isCold());
+        long place = placeIn(block != 0 ? block : addBlock(session, column.isCold()), session, column);
         if (column.isNarrow()) {
             UnsafeApi.putIntRelease(null, place, (int) value);
         } else {
@@ -135,7 +135,7 @@ public final class SessionRows {
     /** The place of a session's {@link Column#ORDERS}, which only the books' thread uses. */
     public long ordersAt(int session) {
         long block = blockOf(session);
-        return rowIn(block != 0 ? block : addBlock(session), session) + ORDERS;
+        return rowIn(block != 0 ? block : addBlock(session, false), session) + ORDERS;
     }
 
     /** The same, only to be read. It makes no row. */
@@ -143,7 +143,7 @@ public final class SessionRows {
         return rowOrZeros(session) + ORDERS;
     }
 
-    /** Steps through the sessions that may have anything set, from {@link #END} to it again. */
+    /** Steps through the sessions that may have anything set which an order needs, from {@link #END} to it again. */
     public int after(int session) {
         for (int next = session + 1; next >= 0 && SessionKey.firm(next) < blocks.length; ) {
             if (blockOf(next) != 0) {
@@ -155,9 +155,17 @@ public final class SessionRows {
     }
 
     private long blockOf(int session) {
+        return blockOf(session, false);
+    }
+
+    private long blockOf(int session, boolean isCold) {
         long[][] byFirm = blocks;
         int firm = SessionKey.firm(session);
-        return firm < byFirm.length ? byFirm[firm][SessionKey.number(session) / BLOCK_ROWS] : 0;
+        return firm < byFirm.length ? byFirm[firm][blockNumberOf(session, isCold)] : 0;
+    }
+
+    private static int blockNumberOf(int session, boolean isCold) {
+        return SessionKey.number(session) / BLOCK_ROWS + (isCold ? FIRST_COLD_BLOCK : 0);
     }
 
     private long rowOrZeros(int session) {
@@ -171,24 +179,25 @@ public final class SessionRows {
 
     private static long placeIn(long block, int session, Column column) {
         long row = column.isCold()
-                ? block + COLD_ROWS_AT + (long) (SessionKey.number(session) % BLOCK_ROWS) * COLD_ROW_BYTES
+                ? block + (long) (SessionKey.number(session) % BLOCK_ROWS) * COLD_ROW_BYTES
                 : rowIn(block, session);
         return row + column.offset();
     }
 
-    private long addBlock(int session) {
-        if (freeBytes < BLOCK_BYTES) {
+    private long addBlock(int session, boolean isCold) {
+        int bytes = BLOCK_ROWS * (isCold ? COLD_ROW_BYTES : ROW_BYTES);
+        if (freeBytes < bytes) {
             pages.add(pages.isEmpty() ? PageReserve.take(PAGE_BYTES) : source.take());
             freeBytes = PAGE_BYTES;
         }
-        freeBytes -= BLOCK_BYTES;
+        freeBytes -= bytes;
         long block = BufferUtil.address(pages.get(pages.size() - 1)) + freeBytes;
 
         int firm = SessionKey.firm(session);
         long[][] byFirm = Arrays.copyOf(blocks, Math.max(blocks.length, firm + 1));
         Arrays.fill(byFirm, blocks.length, byFirm.length, NO_BLOCKS);
         byFirm[firm] = byFirm[firm].clone();
-        byFirm[firm][SessionKey.number(session) / BLOCK_ROWS] = block;
+        byFirm[firm][blockNumberOf(session, isCold)] = block;
         blocks = byFirm;
         return block;
     }

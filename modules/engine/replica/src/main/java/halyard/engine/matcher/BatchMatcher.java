@@ -13,6 +13,7 @@ import halyard.orders.Control;
 import halyard.orders.Cut;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Fill;
+import halyard.orders.GuardMarks;
 import halyard.orders.MarketControl;
 import halyard.orders.Result;
 import java.util.Arrays;
@@ -146,7 +147,7 @@ public final class BatchMatcher {
             writer.beginAction(position, starts[next], ends[next]);
             state.books.setPosition(position);
             if (state.featureLevel() == FeatureLevel.SESSION_HOLDERS && group[next].entersAnOrder()) {
-                state.sessions.markGuard(group[next].session, timeMicros);
+                state.sessions.markGuard(group[next].session, GuardMarks.Kind.DECIDED, timeMicros);
             }
             state.books.apply(group[next], result, writer);
             if (state.featureLevel() >= FeatureLevel.SEEN_GUARDS && !group[next].ties && group[next].entersAnOrder()) {

@@ -10,6 +10,7 @@ import halyard.orders.Delisted;
 import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.GuardDecision;
+import halyard.orders.GuardMarks;
 import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
@@ -41,7 +42,7 @@ final class ControlMatcher {
     void apply(Control control, MatchedState state, int epoch, long timeMicros) {
         if (state.featureLevel() == FeatureLevel.SESSION_HOLDERS) {
             for (SessionValue date : SessionValue.guardDatesIn(control, timeMicros)) {
-                state.sessions.markGuard(date.session(), date.version());
+                state.sessions.markGuard(date.session(), GuardMarks.Kind.DECIDED, date.version());
             }
         }
         if (control instanceof Control.CancelOrder step) {

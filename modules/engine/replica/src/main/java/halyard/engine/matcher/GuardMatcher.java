@@ -17,9 +17,7 @@ final class GuardMatcher {
 
     /** What earlier holders decided is nothing to a new one. */
     static void onSuccession(int session, MatchedState state) {
-        if (!GuardMarks.isLasting(state.sessions.guardMarksOf(session).decided())) {
-            mark(session, 0, state);
-        }
+        mark(session, GuardMarks.Kind.DECIDED, 0, state);
     }
 
     static void decide(GuardDecision request, MatchedState state) {
@@ -28,7 +26,7 @@ final class GuardMatcher {
         boolean covers = state.sessions.guardMarksOf(request.session()).areSeenBy(request);
         rules.apply(covers ? guard.covering(state.position) : guard);
         if (request.isCurrent()) {
-            mark(request.session(), GuardMarks.ofRequest(request, state.position), state);
+            mark(request.session(), GuardMarks.Kind.ofRequest(request), state.position, state);
         }
     }
 
@@ -44,7 +42,7 @@ final class GuardMatcher {
             if (guard.scope().sparesTied()) {
                 spared.tied().add(session);
             } else {
-                mark(session, GuardMarks.ofDisconnect(state.featureLevel(), state.position), state);
+                mark(session, GuardMarks.Kind.ofDisconnect(state.featureLevel()), state.position, state);
             }
             if (!rules.apply(new Setting.Guard(session, 0))) {
                 continue;
@@ -64,9 +62,9 @@ final class GuardMatcher {
         }
     }
 
-    private static void mark(int session, long mark, MatchedState state) {
+    private static void mark(int session, GuardMarks.Kind kind, long mark, MatchedState state) {
         if (state.featureLevel() >= FeatureLevel.NAMED_DISCONNECTS) {
-            state.sessions.markGuard(session, mark);
+            state.sessions.markGuard(session, kind, mark);
         }
     }
 }

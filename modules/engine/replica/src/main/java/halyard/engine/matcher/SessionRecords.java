@@ -67,6 +67,7 @@ public final class SessionRecords {
     GuardMarks guardMarksOf(int session) {
         return new GuardMarks(
                 rows.get(session, Column.GUARD_MARK),
+                rows.get(session, Column.LASTING_GUARD_MARK),
                 rows.get(session, Column.HOLDERS_ORDER),
                 rows.get(session, Column.SHARERS_ORDER));
     }
@@ -75,14 +76,13 @@ public final class SessionRecords {
     void noteUntiedOrder(Action order, long position) {
         rows.noteUntiedOrder(order.session, order.isShared, position);
         if (order.releases) {
-            markGuard(order.session, GuardMarks.ofRelease(order, position));
+            markGuard(order.session, GuardMarks.Kind.ofRelease(order), position);
         }
     }
 
-    /** See {@link GuardMarks#decided}. */
-    public void markGuard(int session, long mark) {
+    public void markGuard(int session, GuardMarks.Kind kind, long mark) {
         beforeChange(session);
-        rows.set(session, Column.GUARD_MARK, mark);
+        rows.set(session, kind == GuardMarks.Kind.LASTING ? Column.LASTING_GUARD_MARK : Column.GUARD_MARK, mark);
     }
 
     public long nextReportNumber(int session, long position) {
@@ -141,6 +141,7 @@ public final class SessionRecords {
         raiseLastReport(session, record.lastReportPosition());
         raiseLastReport(firmOf(session), record.lastReportPosition());
         rows.set(session, Column.GUARD_MARK, record.guardMarks().decided());
+        rows.set(session, Column.LASTING_GUARD_MARK, record.guardMarks().lasting());
         rows.set(session, Column.HOLDERS_ORDER, record.guardMarks().holdersOrder());
         rows.set(session, Column.SHARERS_ORDER, record.guardMarks().sharersOrder());
         record.values().forEach(this::restore);

@@ -39,18 +39,19 @@ final class GuardEffects {
     /** Hears each action that follows the matched ones. */
     void note(Action action, long position) {
         if (action.releases) {
-            holders.markGuard(action.session, GuardMarks.ofRelease(action, position));
+            holders.markGuard(action.session, GuardMarks.Kind.ofRelease(action), position);
         }
     }
 
     /** Likewise each control, before the guards do. */
     void note(Control control, long position, int featureLevel) {
         if (control instanceof GuardDecision request && request.isCurrent()) {
-            holders.markGuard(request.session(), GuardMarks.ofRequest(request, position));
+            holders.markGuard(request.session(), GuardMarks.Kind.ofRequest(request), position);
         } else if (control instanceof Control.Disconnect gone) {
             gone.sessions().stream()
                     .filter(session -> guards.tiedGraceOf(session) != 0)
-                    .forEach(session -> holders.markGuard(session, GuardMarks.ofDisconnect(featureLevel, position)));
+                    .forEach(session ->
+                            holders.markGuard(session, GuardMarks.Kind.ofDisconnect(featureLevel), position));
         }
     }
 

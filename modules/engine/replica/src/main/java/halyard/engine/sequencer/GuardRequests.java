@@ -2,11 +2,12 @@ package halyard.engine.sequencer;
 
 import halyard.engine.Census;
 import halyard.engine.Replies;
+import halyard.orders.EraPosition;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
 import halyard.orders.GuardDecision;
+import halyard.orders.GuardScope;
 import halyard.orders.Setting;
-import halyard.shardprotocol.EraPosition;
 import halyard.shardprotocol.GuardRequest;
 import java.util.function.BooleanSupplier;
 
@@ -41,9 +42,11 @@ final class GuardRequests {
         }
         sequencer.appendSuccession(session, request.generation());
         boolean isOfHolder = request.generation() != Generation.NONE;
-        boolean isCurrent = hasSeenLastDecision(request, core)
+        boolean isOfLevel8 = request.reason() == GuardRequest.Reason.RAISED;
+        boolean isCurrent = !isOfLevel8
+                && hasSeenLastDecision(request, core)
                 && (isOfHolder || !guards.isOtherPeriodInUse(session, request.graceMs()));
-        if (!request.isRepeat() || changesGuard(request, isCurrent)) {
+        if (request.reason() == GuardRequest.Reason.ASKED || changesGuard(request, isCurrent)) {
             sequencer.append(new GuardDecision(
                     session,
                     request.graceMs(),
@@ -51,16 +54,19 @@ final class GuardRequests {
                     keptOf(request.asked()),
                     isCurrent,
                     core,
-                    request.isPresent()));
+                    request.isPresent(),
+                    isOfLevel8,
+                    request.origin()));
         }
         answers.add(() -> replies.guardAnswer(request, guards.tiedGraceOf(session)), putOff);
     }
 
-    /** An order may have put the period back already, but only a request confirms it. */
+    /** An order or level 8 may have put the period in force already, but only a request confirms it. */
     private boolean changesGuard(GuardRequest repeat, boolean isCurrent) {
         Setting.Guard guard = guards.of(repeat.session());
+        long confirmedAt = guard.scope().confirmedAt();
         return guard.tiedGraceMs() == repeat.graceMs()
-                ? repeat.isPresent() && guard.scope().confirmedAt() == 0
+                ? repeat.isPresent() && (confirmedAt == 0 || confirmedAt < keptOf(repeat.asked()))
                 : isCurrent;
     }
 
@@ -73,17 +79,22 @@ final class GuardRequests {
                 && request.asked().orLater(request.heard()).era() <= sequencer.era();
     }
 
-    /** A core orders its own requests. One without a generation has no other way to show that it came after the holder. */
+    /**
+     * A core orders its own requests, and so does a holder's count. A request without a generation must also have heard of the
+     * holder, since nothing else shows that it came after.
+     */
     private boolean hasSeenLastDecision(GuardRequest request, long core) {
         int session = request.session();
-        long decided = holders.guardMarkOf(session);
-        if (decided != 0
-                && core != GuardDecision.NO_CORE
-                && guards.of(session).scope().core() == core) {
-            return true;
-        }
+        GuardScope last = guards.of(session).scope();
+        long holdersMark = holders.guardMarkOf(session);
+        long decided = Math.max(holdersMark, holders.lastingMarkOf(session));
+        boolean followsOwn = (core != GuardDecision.NO_CORE && last.core() == core)
+                || (holdersMark == decided
+                        && last.count() != 0
+                        && last.count() < request.origin().count());
+        long seen = Math.max(keptOf(request.heard()), followsOwn ? decided : 0);
         long holderCame = request.generation() == Generation.NONE ? holders.generationPositionOf(session) : 0;
-        return keptOf(request.heard()) >= Math.max(decided, holderCame);
+        return seen >= Math.max(decided, holderCame);
     }
 
     private long keptOf(EraPosition seen) {

@@ -33,7 +33,8 @@ final class Holders {
     }
 
     /** A session as the entry at {@code position} left it. {@code since} is a position too. */
-    private record Holding(int session, long position, long generation, long since, long guardMark, long rank) {}
+    private record Holding(
+            int session, long position, long generation, long since, long guardMark, long lastingMark, long rank) {}
 
     /** A resume may have lost this many of a session's logons, and its next program still outranks them. */
     private static final long RANKS_PER_ERA = 1 << 18;
@@ -104,18 +105,23 @@ final class Holders {
         return holdingOf(session).since;
     }
 
-    /** The position of {@link GuardMarks#decided}. */
+    /** See {@link GuardMarks#decided}. */
     long guardMarkOf(int session) {
         Holding holding = holdingOf(session);
-        if (GuardMarks.isLasting(holding.guardMark)) {
-            return GuardMarks.positionOf(holding.guardMark);
-        }
         return holding.guardMark > holding.since && holding.guardMark < LEAST_DATE ? holding.guardMark : 0;
     }
 
-    void markGuard(int session, long mark) {
+    /** See {@link GuardMarks#lasting}. */
+    long lastingMarkOf(int session) {
+        return holdingOf(session).lastingMark;
+    }
+
+    void markGuard(int session, GuardMarks.Kind kind, long position) {
         Holding last = holdingOf(session);
-        keep(new Holding(session, GuardMarks.positionOf(mark), last.generation, last.since, mark, last.rank));
+        boolean lasts = kind == GuardMarks.Kind.LASTING;
+        long guardMark = lasts ? last.guardMark : position;
+        long lastingMark = lasts ? position : last.lastingMark;
+        keep(new Holding(session, position, last.generation, last.since, guardMark, lastingMark, last.rank));
     }
 
     /** Whether an action is not the holding program's, once it has been sequenced. */
@@ -171,10 +177,11 @@ final class Holders {
         if (value.slot() == SessionValue.Slot.RANK) {
             Holding last = holdingOf(session);
             long rank = Math.max(last.rank, value.version());
-            keep(new Holding(session, position, last.generation, last.since, last.guardMark, rank));
+            keep(new Holding(session, position, last.generation, last.since, last.guardMark, last.lastingMark, rank));
         } else if (value.slot() == SessionValue.Slot.GENERATION && value.version() > generationOf(session)) {
             Holding last = holdingOf(session);
-            keep(new Holding(session, position, value.version(), position, last.guardMark, last.rank));
+            keep(new Holding(
+                    session, position, value.version(), position, last.guardMark, last.lastingMark, last.rank));
             dismissBelow(session, value.version());
         }
     }
@@ -205,6 +212,7 @@ final class Holders {
                         read(session, Column.GENERATION),
                         read(session, Column.GENERATION_POSITION),
                         read(session, Column.GUARD_MARK),
+                        read(session, Column.LASTING_GUARD_MARK),
                         read(session, Column.RANK));
     }
 

@@ -2,8 +2,8 @@ package halyard.gateway.session;
 
 import halyard.gateway.base.Caller;
 import halyard.gateway.directory.SessionAccess;
+import halyard.orders.EraPosition;
 import halyard.orders.Generation;
-import halyard.shardprotocol.EraPosition;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,18 +2,19 @@ package halyard.gateway.session;
 
 import halyard.gateway.base.AwakeClock;
 import halyard.gateway.uplink.ReplicaLink;
+import halyard.orders.EraPosition;
 import halyard.orders.FeatureLevel;
 import halyard.orders.GuardDecision;
-import halyard.shardprotocol.EraPosition;
 import halyard.shardprotocol.GuardRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Offers a holder's request for cancel-on-disconnect to the shards whose streams haven't shown it, since its own gateway may have
- * died. The offer says that it has seen nothing, so it can take no order that the request itself would have spared.
+ * died. The offer has seen what the request had when it was read, so it can take no order that the request itself would have spared.
  */
 final class GuardCarrier {
     /** A gateway that lives has told every shard in its reach well within this. */
@@ -23,13 +24,16 @@ final class GuardCarrier {
 
     private static final class Spreading {
         final BitSet lacking = new BitSet();
-        GuardDecision request;
+        final GuardDecision request;
         long dueNs;
 
         Spreading(GuardDecision request) {
             this.request = request;
         }
     }
+
+    private static final Comparator<GuardDecision> BY_AGE = Comparator.comparingLong(GuardDecision::generation)
+            .thenComparingInt(request -> request.origin().count());
 
     private final AwakeClock clock;
     private final Shard[] shards;
@@ -43,25 +47,25 @@ final class GuardCarrier {
 
     /** For each in a shard's live stream. */
     void onDecision(int shard, GuardDecision request) {
-        if (!request.isOfHolder()) {
-            return; // Only its own gateway's positions give a sharer's request a place.
-        }
         Spreading known = bySession.get(request.session());
-        boolean isNews = known == null || known.request.generation() < request.generation();
-        if (isNews && request.isCurrent() && request.core() != GuardDecision.NO_CORE) {
+        boolean isNews = known == null || BY_AGE.compare(known.request, request) < 0;
+        if (isNews && request.origin().asked().size() == shards.length) {
             known = new Spreading(request);
             known.lacking.set(0, shards.length);
             known.dueNs = clock.nowNs() + PATIENCE_NS;
             bySession.put(request.session(), known);
-        } else if (known != null && known.request.generation() == request.generation() && request.isCurrent()) {
-            known.request = request.core() == GuardDecision.NO_CORE ? known.request : request;
         }
-        settle(shard, request.session(), request.generation());
+        if (known != null && BY_AGE.compare(known.request, request) <= 0) {
+            settle(shard, known);
+        }
     }
 
     /** The shard has journaled that generation. */
     void onHolder(int shard, int session, long generation) {
-        settle(shard, session, generation - 1);
+        Spreading known = bySession.get(session);
+        if (known != null && known.request.generation() < generation) {
+            settle(shard, known);
+        }
     }
 
     void work() {
@@ -86,30 +90,28 @@ final class GuardCarrier {
         for (Spreading each : due) {
             GuardDecision asked = each.request;
             if (shard.replicas.known.featureLevel() < FeatureLevel.SEEN_GUARDS) {
-                settle(shard.index, asked.session(), asked.generation());
+                settle(shard.index, each);
             } else if (each.lacking.get(shard.index)) {
-                EraPosition none = EraPosition.START;
+                EraPosition seen = asked.origin().asked().get(shard.index);
                 offers.add(new GuardRequest(
                         asked.session(),
                         GuardDebts.UNNUMBERED,
                         asked.generation(),
                         asked.graceMs(),
-                        none,
-                        none,
+                        seen,
+                        seen,
                         false,
-                        false));
+                        GuardRequest.Reason.ASKED,
+                        asked.origin().withoutPositions()));
             }
         }
         primary.requests.askGuards(offers, false);
     }
 
-    private void settle(int shard, int session, long throughGeneration) {
-        Spreading known = bySession.get(session);
-        if (known != null && known.request.generation() <= throughGeneration) {
-            known.lacking.clear(shard);
-            if (known.lacking.isEmpty()) {
-                bySession.remove(session);
-            }
+    private void settle(int shard, Spreading known) {
+        known.lacking.clear(shard);
+        if (known.lacking.isEmpty()) {
+            bySession.remove(known.request.session());
         }
     }
 }

@@ -1,9 +1,11 @@
 package halyard.gateway.session;
 
 import halyard.gateway.uplink.KnownHistory;
+import halyard.orders.EraPosition;
 import halyard.orders.Generation;
-import halyard.shardprotocol.EraPosition;
+import halyard.orders.GuardOrigin;
 import halyard.shardprotocol.GuardRequest;
+import halyard.shardprotocol.GuardRequest.Reason;
 import halyard.shardprotocol.PresenceEntry.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -27,19 +30,26 @@ final class GuardDebts {
         final long generation;
         final int graceMs;
 
-        private EraPosition asked;
+        private final int shard;
+        private final int count;
+
+        /** By shard. */
+        private List<EraPosition> asked;
+
         private EraPosition heard;
-        private boolean isRepeat;
+        private Reason reason;
         /** The number of the last request that carried it, or 0. */
         private long sentAs;
 
-        Debt(Attendance entry, int shard, boolean isRepeat) {
+        Debt(Attendance entry, int shard, Reason reason) {
             this.entry = entry;
-            this.isRepeat = isRepeat;
+            this.shard = shard;
+            this.reason = reason;
+            count = entry.requests;
             generation = entry.generation;
             graceMs = entry.graceMs;
-            asked = entry.asked.get(shard);
-            heard = asked;
+            asked = entry.asked;
+            heard = asked.get(shard);
         }
 
         boolean isOfSharer() {
@@ -147,20 +157,37 @@ final class GuardDebts {
 
     /** The period is that of whichever was here last, of the latest holder and the sharers. */
     static GuardRequest requestOf(List<Debt> debts, long number) {
-        long generation = debts.stream().max(BY_GENERATION).orElseThrow().generation;
+        Debt holder = debts.stream().max(BY_GENERATION).orElseThrow();
+        long generation = holder.generation;
         Debt last = debts.stream()
                 .filter(debt -> debt.isOfSharer() || debt.generation == generation)
                 .reduce((earlier, later) -> BY_STAY.compare(earlier, later) > 0 ? earlier : later)
                 .orElseThrow();
+        List<EraPosition> asked = latestAskedOf(debts);
+        Reason reason =
+                debts.stream().map(debt -> debt.reason).min(Reason::compareTo).orElseThrow();
+        var origin = new GuardOrigin(
+                holder.count,
+                debts.stream().anyMatch(Debt::isOfSharer),
+                reason == Reason.ASKED && asked.size() > 1 ? asked : List.of());
         return new GuardRequest(
                 last.entry.session,
                 number,
                 generation,
                 last.graceMs,
-                debts.stream().map(debt -> debt.asked).reduce(EraPosition.START, EraPosition::orLater),
+                asked.get(last.shard),
                 debts.stream().map(debt -> debt.heard).reduce(EraPosition.START, EraPosition::orLater),
                 last.entry.kind == Kind.PRESENT,
-                debts.stream().allMatch(debt -> debt.isRepeat));
+                reason,
+                holder.isOfSharer() ? GuardOrigin.OF_SHARER : origin);
+    }
+
+    private static List<EraPosition> latestAskedOf(List<Debt> debts) {
+        return IntStream.range(0, debts.get(0).asked.size())
+                .mapToObj(shard -> debts.stream()
+                        .map(debt -> debt.asked.get(shard))
+                        .reduce(EraPosition.START, EraPosition::orLater))
+                .toList();
     }
 
     /** So that connections which come and go in a cut take no more memory. */
@@ -171,9 +198,9 @@ final class GuardDebts {
         if (closed.size() > 1) {
             GuardRequest merged = requestOf(closed, 0);
             Debt kept = closed.stream().max(BY_GENERATION).orElseThrow();
-            kept.asked = merged.asked();
+            kept.asked = latestAskedOf(closed);
             kept.heard = merged.heard();
-            kept.isRepeat = merged.isRepeat();
+            kept.reason = merged.reason();
             take(session, closed::contains);
             add(kept);
         }

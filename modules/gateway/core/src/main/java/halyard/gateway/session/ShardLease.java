@@ -7,6 +7,7 @@ import halyard.gateway.uplink.ReplicaLink;
 import halyard.gateway.uplink.Replicas;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
+import halyard.shardprotocol.GuardRequest.Reason;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.PresenceEntry.Kind;
 import java.util.ArrayList;
@@ -111,7 +112,7 @@ final class ShardLease {
             member.requests = entry.requests;
             member.generation = entry.generation;
             member.isGuarded = false;
-            owe(new Debt(entry, shard.index, false), shard);
+            owe(new Debt(entry, shard.index, Reason.ASKED), shard);
         }
         onChange(member, shard);
     }
@@ -197,10 +198,19 @@ final class ShardLease {
         if (hasLevel && !isRaised) {
             isRaised = true;
             level8.clear();
+            confirmGuardsOfLevel8(shard);
             told = null;
         } else if (!hasLevel && isRaised && isNewEra) {
             isRaised = false;
             oweAgain(debts.all(), shard);
+        }
+    }
+
+    private void confirmGuardsOfLevel8(Leased shard) {
+        for (Member member : byConnection.values()) {
+            if (member.isGuarded && member.entry.kind == Kind.PRESENT && !debts.has(member.entry)) {
+                debts.add(new Debt(member.entry, shard.index, Reason.RAISED));
+            }
         }
     }
 
@@ -242,7 +252,7 @@ final class ShardLease {
         lacking.removeIf(member -> {
             boolean hasSpoken = member.entry.spokeNs() > member.lacksSinceNs;
             if (hasSpoken && !debts.has(member.entry)) {
-                owe(new Debt(member.entry, shard.index, true), shard);
+                owe(new Debt(member.entry, shard.index, Reason.LACKS), shard);
                 debts.onChange(member.entry, shard.replicas.known);
             }
             return hasSpoken || member.entry.kind == Kind.CLOSED;

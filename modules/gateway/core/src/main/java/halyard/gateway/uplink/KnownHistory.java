@@ -1,8 +1,8 @@
 package halyard.gateway.uplink;
 
+import halyard.orders.EraPosition;
 import halyard.orders.FeatureLevel;
 import halyard.runtime.Loop;
-import halyard.shardprotocol.EraPosition;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**

@@ -1,7 +1,4 @@
-package halyard.shardprotocol;
-
-import halyard.orders.ByteReader;
-import halyard.orders.ByteWriter;
+package halyard.orders;
 
 /** A final position of a shard, in the history of one era. */
 public record EraPosition(int era, long position) {
@@ -11,11 +8,11 @@ public record EraPosition(int era, long position) {
         return other.era > era || (other.era == era && other.position > position) ? other : this;
     }
 
-    static EraPosition read(ByteReader in) {
+    public static EraPosition read(ByteReader in) {
         return new EraPosition(in.readVarInt(), in.readVarLong());
     }
 
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         out.writeVarLong(era);
         out.writeVarLong(position);
     }
