@@ -27,6 +27,7 @@ That word alone would halt the shard when Z dies as A returns. So a pledge has a
 | A keeper rules: *broken* frees R, and *sealed* lets a later life heal. A pledge heals only once it is sealed, and is then broken only for a life that [alone had it sealed](bugs/old-seal-heals-namesake.md). | `aSoftPledgeNeedsItsSeal`, `anEarlierSealCountsToo`, `aRefusalIsNoSeal`, `aKeeperRulesOnce`, `aSealedPledgeIsBrokenOnlyForItsHeir`, `aKeeperBreaksAPledge` | need-keeper, keeper-fence, same-keeper, break |
 | A keeper is [its machine's memory](bugs/two-keepers-lose-acks.md), and R's folder names it. | `onlyItsOwnKeeperRules`, `aNewProcessSealsNothingOld`, `aFolderNamesItsKeeper`, `aSupersededEngineStops`, `theBoundHaveTheirPledgeBrokenAndNotRecalled` | left out |
 | Before R goes on without Z, by an override or with another folder in Z's seat, [the keeper ends its term](bugs/outdated-keeper-seals-a-pledge.md). | `anOverrideAwaitsTheRecall`, `aRecallIsAnswered`, `aNewTenantAwaitsTheRecall`, `aNewTenantLetsGoOfNothing`, `aRecalledKeeperForgets` | left out |
+| It meets another folder in Z's seat only if [no two lives have a seal](bugs/recall-takes-back-no-seal.md). | `aRecallHeedsANamesakesSeal` | left out |
 | A keeper seals nothing for a replica that knows of fewer overrides or tenancies than it does, and nothing old once it has stood still. | `noSealAfterAForgottenReplacement`, `noSealAfterAForgottenOverride`, `aKeeperThatStoodStillSealsNothing` | credentials |
 | A healed life is bound until Z lets go, or the keeper breaks the pledge for it. One that recovers from both peers has the pledge ended first. | `aHealedLifeIsBound`, `aHealedLifeCanHaveItsSealBroken`, `noLifeCountsWhileItsPledgeIsHeld` | born-pledged |
 | An election by all three counts only votes that still stand after the last has come. | `threeVotesAreRecounted` | fresh-vote |
@@ -169,7 +170,7 @@ With the calls to `Pledges` taken out as the baseline, one run of `halyard costs
 - A restart that takes the keeper too halts. So does one of Z's process while R is down, or of R while Z still lacks its older events.
 - If Z is lost and A returns, the shard [halts](bugs/lost-keeper-halts-two-sites.md) if the keeper's machine went down within a second of Z, or while R was down.
 - A new disk for Z [halts the shard](bugs/reboot-and-new-disk-halts-three-sites.md) if R and its keeper's machine went down with the pledge out.
-- It also halts if Z is lost within a trip of R's healing, and R had started more than once to heal.
+- It also halts if Z is lost within a trip of R's healing, and R had started more than once to heal. So does a new disk for Z after two such starts.
 - A former holder and its keeper can lose acks if an operator has put both out and [both run on](bugs/outdated-keeper-seals-a-pledge.md#what-no-design-can-end).
 - While a restarted replica waits for its seal, a note can briefly say `halted` and advise `resume`.
 - A healed replica has forgotten A's life, so it can't confirm A's witness. If A's process has restarted too, A needs Z.

@@ -481,6 +481,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [In an upgrade, a restarted gateway of 0.5.0 can't free a new engine's pledge](old-keeper-strands-new-engine.md)
 - [An engine healed by a seal that its namesake had since broken](old-seal-heals-namesake.md)
 - [After a shutdown site by site, a reboot and one new disk, a shard halts](reboot-and-new-disk-halts-three-sites.md)
+- [A frozen engine could heal from a former holder, after its namesake had met a new tenant](recall-takes-back-no-seal.md)
 
 ## Offline tools that judge whether a folder is current
 

@@ -31,7 +31,7 @@ An engine that starts twice to heal can be freed only by its holder. If that is 
 
 ## What remains
 
-A recall ends a keeper's term, but takes back no seal. So a frozen life could still heal from a former holder that runs on, after its namesake has met a new tenant. That takes an old folder and an empty one at once. It is from reading: the model has one former engine at a time.
+[A recall took back no seal](recall-takes-back-no-seal.md).
 
 ## Test
 

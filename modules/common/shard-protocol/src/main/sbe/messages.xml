@@ -412,7 +412,7 @@
     <field name="wanted" id="3" type="Ruling"/>
     <field name="incarnation" id="4" type="int32" description="The last forced epoch that the replica knows of."/>
     <field name="tenancies" id="5" type="BySite" description="The highest that it knows each seat to have had."/>
-    <field name="life" id="6" type="int64" sinceVersion="9" description="The replica's. A sealed pledge is broken only for a life that alone had it sealed."/>
+    <field name="life" id="6" type="int64" sinceVersion="9" description="The replica's, or -1 for any one. A sealed pledge is broken only for a life that alone had it sealed."/>
   </sbe:message>
   <sbe:message name="KeeperRuling" id="402">
     <field name="keeper" id="1" type="int64" description="The sender's nonce."/>

@@ -5,6 +5,9 @@ package halyard.shardprotocol;
  * at a time. The low ones count the terms. A keeper seals only the pledges of its present term, but still rules on the earlier.
  */
 public final class KeeperNonce {
+    /** In place of the asker's life: the pledge is to be broken if no two lives have had it sealed. */
+    public static final long ANY_ONE_LIFE = -1;
+
     private static final long TERM_BITS = 0xffff;
 
     private KeeperNonce() {}

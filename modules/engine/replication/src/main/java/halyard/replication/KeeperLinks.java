@@ -190,6 +190,11 @@ final class KeeperLinks {
         return aboutPledge == pledge ? ruling : Ruling.NONE;
     }
 
+    /** A refusal to break a pledge reads like a seal, but grants none. */
+    boolean hasSealed(long aboutPledge) {
+        return wanted == Ruling.SEALED && rulingOn(aboutPledge) == Ruling.SEALED;
+    }
+
     /** The question is also the links' heartbeat. */
     void work(long nowNs) {
         if (nowNs < nextQuestionNs) {
@@ -217,7 +222,7 @@ final class KeeperLinks {
 
         /** A keeper answers each question, in order. */
         int answersDue;
-        /** Those to an earlier question. A refusal to break a pledge reads like a seal, but grants none. */
+        /** Those to an earlier question, which could pass for this one's. */
         int staleAnswersDue;
 
         boolean knowsLaterTenant;

@@ -132,7 +132,7 @@ public final class Pledges {
     @Nullable
     Peer voucher() {
         for (PledgeLine line : lines) {
-            boolean stands = keepers.rulingOn(line.owed) == Ruling.SEALED;
+            boolean stands = keepers.hasSealed(line.owed);
             if (isRedeemable(line) && stands && self.life.isKnownTo(line.peer)) {
                 return line.peer;
             }
@@ -258,6 +258,13 @@ public final class Pledges {
     /** For operators, if a pledge keeps this replica and the only peer that it hears apart. Otherwise empty. */
     String note(long nowNs) {
         for (PledgeLine line : lines) {
+            if (line.awaitsRecall && recall.isRefused()) {
+                return "halted: it can't meet " + line.peer.site + "'s new engine, since it was started more than once"
+                        + " to heal by its pledge to the former one. Make sure that " + self.site
+                        + " has only one engine"
+                        + " for this shard, stop the new engine and run 'halyard resume --without " + line.peer.site
+                        + "'";
+            }
             List<String> unreached = line.awaitsRecall ? recall.unreached(nowNs) : List.of();
             if (!unreached.isEmpty()) {
                 return "halted: it can't meet " + line.peer.site + "'s new engine until it reaches "

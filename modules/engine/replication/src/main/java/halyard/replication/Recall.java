@@ -5,6 +5,8 @@ import halyard.journal.StateFile;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.StatusDecoder;
+import halyard.shardprotocol.KeeperNonce;
+import halyard.shardprotocol.sbe.Ruling;
 import halyard.venue.GatewayNode;
 import halyard.venue.Venue;
 import java.util.HashSet;
@@ -77,7 +79,18 @@ final class Recall {
         return finishIf(
                 pledge.isNone()
                         ? isDone || (!self.tenancies.isFileOldFor(seat) && keepers.recallAll(gateways, nowNs))
-                        : keepers.recall(pledge.keeper(), nowNs));
+                        : isBroken(pledge) && keepers.recall(pledge.keeper(), nowNs));
+    }
+
+    /** Whether the keeper has said that two lives have had the stored pledge sealed. */
+    boolean isRefused() {
+        return keepers.rulingOn(stored().id()) == Ruling.SEALED;
+    }
+
+    /** The end of a term takes back no seal, and of two lives that have one, either may be a namesake that runs on. */
+    private boolean isBroken(GivenPledge pledge) {
+        keepers.ask(pledge.keeper(), pledge.id(), Ruling.BROKEN, KeeperNonce.ANY_ONE_LIFE);
+        return keepers.rulingOn(pledge.id()) == Ruling.BROKEN;
     }
 
     boolean carryOutFor(OverrideTerms terms, long nowNs) {

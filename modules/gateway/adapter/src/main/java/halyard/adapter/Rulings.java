@@ -85,8 +85,10 @@ final class Rulings {
 
     /** A life keeps its seal for good, so any but the asker may have healed by it, or may yet. */
     private Ruling breakUnlessSealed(long pledge, long life) {
+        int allowed = life == KeeperNonce.ANY_ONE_LIFE ? 1 : 0;
         for (int at = SEALS_AT; at < endOfSeals(); at += SEAL_SIZE) {
-            if (memory.getLong(at) == pledge && (life == NO_LIFE || memory.getLong(at + Long.BYTES) != life)) {
+            boolean isAnothers = life == NO_LIFE || memory.getLong(at + Long.BYTES) != life;
+            if (memory.getLong(at) == pledge && isAnothers && allowed-- == 0) {
                 return Ruling.SEALED;
             }
         }

@@ -3,6 +3,7 @@ package halyard.adapter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.runtime.NodeMemory;
+import halyard.shardprotocol.KeeperNonce;
 import halyard.shardprotocol.sbe.Ruling;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
@@ -42,6 +43,18 @@ final class RulingsTest {
 
         assertThat(next.rule(nonce, PLEDGE, Ruling.BROKEN, GIVER)).isEqualTo(Ruling.SEALED);
         assertThat(next.rule(nonce, PLEDGE, Ruling.BROKEN, HEIR)).isEqualTo(Ruling.BROKEN);
+    }
+
+    @Test
+    void anAskerThatHasForgottenItsLifeIsRefusedOnlyAfterTwoSeals() {
+        first.rule(nonce, PLEDGE, Ruling.SEALED, HEIR);
+        first.rule(nonce, PLEDGE + 1, Ruling.SEALED, HEIR);
+        first.rule(nonce, PLEDGE + 1, Ruling.SEALED, LATER_HEIR);
+
+        assertThat(first.rule(nonce, PLEDGE, Ruling.BROKEN, KeeperNonce.ANY_ONE_LIFE))
+                .isEqualTo(Ruling.BROKEN);
+        assertThat(first.rule(nonce, PLEDGE + 1, Ruling.BROKEN, KeeperNonce.ANY_ONE_LIFE))
+                .isEqualTo(Ruling.SEALED);
     }
 
     @Test

@@ -117,17 +117,7 @@ final class NamesakeTest extends PledgeScenario {
 
     @Test
     void aPledgeThatMayYetHealOneEngineIsNotBrokenForItsNamesake() {
-        isolate(south);
-        awaitPledges(north, west);
-        int run = runOf(west);
-        reboot(west);
-        runUntil("West's seal, after which it takes a run number", 5 * SECOND, () -> runOf(west) > run);
-        west.loop().pause();
-        venue.seats.startNamesake(Site.WEST);
-        SimulatedReplica namesake = venue.replica(Site.WEST, 0);
-        awaitRecovery(namesake);
-        leaveOnly(south, west);
-        network.resetLinksOf(namesake.loop()); // North never hears that it may let go.
+        SimulatedReplica namesake = healNamesakeOfSealedWest();
         send(south, 3);
         world.runFor(4 * SECOND);
         namesake.losePower();
@@ -140,6 +130,28 @@ final class NamesakeTest extends PledgeScenario {
         trade(north, 3);
         west.losePower();
         Seats.redirect(north.loop(), venue.venue);
+    }
+
+    /** The frozen West could still heal from the former North, and those two would ack too. */
+    @Test
+    void norIsItRecalledForTheNamesakesNextLife() {
+        SimulatedReplica namesake = healNamesakeOfSealedWest();
+        north.loop().pause();
+        world.runFor(2 * SECOND);
+        reboot(namesake);
+
+        SimulatedReplica tenant = replaceNorth();
+        namesake.engine.giveFile(venue.venue);
+        network.heal();
+
+        assertHalted(south);
+        assertThat(namesake.replica().note()).startsWith("halted: ").contains("resume --without north");
+        west.losePower();
+        north.losePower();
+        tenant.tamper(FakeDisk::wipe);
+        assertThat(Operator.resume(venue, namesake, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        trade(south, 1);
     }
 
     @Test
@@ -284,6 +296,22 @@ final class NamesakeTest extends PledgeScenario {
         }
         network.heal();
         world.runFor(2 * SECOND);
+    }
+
+    /** West's first engine is frozen with its seal. North has healed the second, and is cut off before it lets go. */
+    private SimulatedReplica healNamesakeOfSealedWest() {
+        isolate(south);
+        awaitPledges(north, west);
+        int run = runOf(west);
+        reboot(west);
+        runUntil("West's seal, after which it takes a run number", 5 * SECOND, () -> runOf(west) > run);
+        west.loop().pause();
+        venue.seats.startNamesake(Site.WEST);
+        SimulatedReplica namesake = venue.replica(Site.WEST, 0);
+        awaitRecovery(namesake);
+        leaveOnly(south, west);
+        network.resetLinksOf(namesake.loop());
+        return namesake;
     }
 
     private static int runOf(SimulatedReplica replica) {
