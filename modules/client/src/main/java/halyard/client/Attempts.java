@@ -118,15 +118,18 @@ final class Attempts {
         connection = null;
         long nowNs = loop.nanoTime();
         strandedNs = nowNs + LONGEST_MOVE_NS;
-        for (Submission open : table.all()) {
-            boolean wasInFlight = open.state == State.IN_FLIGHT;
-            if (wasInFlight && !outcomes.dropIfOverdue(open)) {
+        // In a storm they are tens of thousands, and none is in the cache. So each is visited once.
+        for (Submission open = table.oldest(), next; open != null; open = next) {
+            next = open.newer;
+            boolean wasInFlight = open.state == State.IN_FLIGHT && !outcomes.dropIfOverdue(open);
+            if (wasInFlight) {
                 outcomes.doubt(open);
-                resendAt(open, nowNs);
             }
-            boolean awaitsWord = open.state == State.IN_LINE || open.state == State.LISTENING;
+            boolean awaitsWord = wasInFlight || open.state == State.IN_LINE || open.state == State.LISTENING;
             if (awaitsWord && open.inDoubt && CallOrder.takesPart(open) && !sharesSession) {
                 open.become(State.LEFT_BEHIND);
+            } else if (wasInFlight) {
+                resendAt(open, nowNs);
             }
         }
         if (sharesSession) {

@@ -53,6 +53,10 @@ final class CallOrder {
         return !line.isEmpty();
     }
 
+    int leftBehind() {
+        return leftBehind;
+    }
+
     boolean hasLeftBehind() {
         return leftBehind > 0;
     }

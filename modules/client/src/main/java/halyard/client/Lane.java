@@ -13,6 +13,10 @@ final class Lane {
     }
 
     boolean needsBarrier() {
-        return held > 0 || order.hasLeftBehind();
+        return awaitingBarrier() > 0;
+    }
+
+    int awaitingBarrier() {
+        return held + order.leftBehind();
     }
 }

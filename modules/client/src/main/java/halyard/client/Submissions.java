@@ -8,7 +8,6 @@ import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
@@ -167,10 +166,10 @@ final class Submissions {
         }
         lane.barrier.reset();
         lane.ownAcks.onBarrierPassed(programPosition);
-        for (Submission open : lane.needsBarrier() ? table.all() : List.<Submission>of()) {
-            if (open.lane.equals(lane) && open.state == State.HELD) {
+        for (Submission open : table.awaitingBarrier(lane)) {
+            if (open.state == State.HELD) {
                 outcomes.release(open);
-            } else if (open.lane.equals(lane) && open.state == State.LEFT_BEHIND) {
+            } else if (open.state == State.LEFT_BEHIND) {
                 attempts.disprove(open);
             }
         }
