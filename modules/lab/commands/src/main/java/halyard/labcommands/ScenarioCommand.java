@@ -69,7 +69,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--id-memory-mb",
             paramLabel = "MB",
-            description = "long-memory, aged, lagging-standby: each replica's cap for IDs.")
+            description = "long-memory, aged, lagging-standby, storm-loss: each replica's cap for IDs.")
     @Nullable
     Integer idMemoryMb;
 

@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 
 /** In the storm, cancels trading orders from any time before it. Nearly all of them have long ended. */
 final class LateCancels implements Overlay {
-    private static final double SHARE_IN_STORM = 0.1;
+    private static final double SHARE_IN_STORM = 0.3;
 
     private final Profile.Storm storm;
     private final Traders traders;

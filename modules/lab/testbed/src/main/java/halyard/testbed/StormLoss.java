@@ -9,6 +9,7 @@ import halyard.orders.Site;
 /** A site loses power as a storm begins, among sweeps and in deep books. */
 final class StormLoss implements Scenario.Script {
     private static final long JUDGED_NS = 5 * Trial.SECOND_NS;
+    private static final long LAST_ROW_NS = 8 * Trial.SECOND_NS;
     private static final long STEP_NS = Trial.SECOND_NS / 5;
     private static final String STEP = "%6s %9s %9s %9s %9s %9s %9s";
 
@@ -29,6 +30,7 @@ final class StormLoss implements Scenario.Script {
 
     @Override
     public void play() {
+        IdMemory.cap(trial.cluster, size.idMemoryMb());
         trial.start();
         Profile profile =
                 storm.profile(Profile.freshSeed()).withRate(size.rate()).withSeconds(size.seconds());
@@ -37,6 +39,8 @@ final class StormLoss implements Scenario.Script {
             load.awaitElapsed(lossNs);
             trial.announce(load, "kill " + size.site() + " as the storm begins");
             trial.cluster.kill(size.site().toString());
+            load.awaitElapsedOrEnd(lossNs + LAST_ROW_NS);
+            load.stop();
         });
         noteSteps(report, lossNs);
 
