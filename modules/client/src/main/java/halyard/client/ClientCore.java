@@ -82,7 +82,13 @@ public final class ClientCore implements Duty {
                 loop, settings, patience, () -> --lastRequest, submissions.overtaking(), listing::isUnconfirmed);
         feed = new FeedSubscription(loop, () -> --lastRequest);
         finder = new GatewayFinder(
-                loop, settings, reports::cursors, reports.exposure, submissions.intermission(), new Session());
+                loop,
+                settings,
+                reports::cursors,
+                reports.exposure,
+                submissions.intermission(),
+                submissions.overtaking()::lastSerial,
+                new Session());
     }
 
     /**

@@ -105,6 +105,11 @@ public record ClientSettings(
         return patienceNs - Math.min(LAST_LEG_NS, patienceNs / 4);
     }
 
+    /** For a logon that only asks how a gateway is. */
+    ClientSettings ofProbe() {
+        return of(gateways, home, key, 0).withSilenceNs(silenceNs);
+    }
+
     /** A late answer to a query does no harm, and a long list takes its time. */
     long queryPatienceNs() {
         return Math.max(patienceNs, LEAST_QUERY_PATIENCE_NS);

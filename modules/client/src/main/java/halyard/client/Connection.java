@@ -221,6 +221,15 @@ final class Connection implements LinkHandler {
         return heartbeatNs;
     }
 
+    /** When the last frame came, or a poll was sent. */
+    long heardNs() {
+        return heardAtNs;
+    }
+
+    long allowedSilenceNs() {
+        return pings.isPolling() ? ClientSettings.FOREVER : deadlineNs - heardAtNs;
+    }
+
     /** Where the shards that had no cursor start, if any start from now. */
     String firstLogon() {
         return firstLogon;

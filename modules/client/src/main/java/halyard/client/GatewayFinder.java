@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class GatewayFinder implements Connection.Owner {
     private final Connection.Owner session;
     private final List<Candidate> candidates;
     private final GatewayWatch gatewayWatch;
+    private final SiteCheck siteCheck;
     private final Intermission intermission;
     private final long startedMicros;
     private @Nullable Connection current;
@@ -59,6 +61,7 @@ final class GatewayFinder implements Connection.Owner {
             Supplier<Cursors> cursors,
             Exposure exposure,
             Intermission intermission,
+            LongSupplier calls,
             Connection.Owner session) {
         this.loop = loop;
         this.settings = settings;
@@ -68,6 +71,7 @@ final class GatewayFinder implements Connection.Owner {
         List<GatewayAddress> preferred = byPreference(settings);
         candidates = preferred.stream().map(Candidate::new).toList();
         gatewayWatch = new GatewayWatch(loop, settings, preferred, exposure, this);
+        siteCheck = new SiteCheck(loop, settings, preferred, calls, this);
         startedMicros = loop.wallMicros();
     }
 
@@ -104,6 +108,7 @@ final class GatewayFinder implements Connection.Owner {
     void close() {
         abandonDials();
         gatewayWatch.reset();
+        siteCheck.reset();
         if (current != null) {
             current.abandon();
             current = null;
@@ -235,6 +240,7 @@ final class GatewayFinder implements Connection.Owner {
             current = null;
             move = null;
             gatewayWatch.reset();
+            siteCheck.reset();
         }
         if (wasCurrent || disconnect.cause() == Disconnect.Cause.REFUSED) {
             session.onEnded(connection, disconnect);
@@ -261,6 +267,10 @@ final class GatewayFinder implements Connection.Owner {
 
     private long watch(Connection connection, long nowNs) {
         long dueNs = connection.work(nowNs);
+        if (current != null) {
+            dueNs = Math.min(dueNs, siteCheck.work(connection, nowNs));
+            leaveLostSite(connection, nowNs);
+        }
         if (current != null && move == null) {
             move = gatewayWatch.judge(connection, nowNs);
             if (move != null && !move.isRescue()) {
@@ -278,6 +288,14 @@ final class GatewayFinder implements Connection.Owner {
             connection.end(Disconnect.Cause.MOVED, "moving to " + better.gateway());
         }
         return current == null ? nowNs : Math.min(dueNs, gatewayWatch.work(connection, nowNs));
+    }
+
+    private void leaveLostSite(Connection connection, long nowNs) {
+        GatewayAddress refuge = siteCheck.refuge(nowNs);
+        if (refuge != null) {
+            candidateOf(refuge).startDial(nowNs);
+            connection.end(Disconnect.Cause.SILENT, "the gateway's site went silent");
+        }
     }
 
     private long dial(long nowNs) {

@@ -74,8 +74,7 @@ final class GatewayWatch {
         this.exposure = exposure;
         this.finder = finder;
         this.loop = loop;
-        this.settings = ClientSettings.of(settings.gateways(), settings.home(), settings.key(), 0)
-                .withSilenceNs(settings.silenceNs());
+        this.settings = settings.ofProbe();
         this.preferred = preferred;
         preferred.stream().map(GatewayAddress::site).distinct().forEach(site -> probes.add(new Probe(site)));
     }

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 @SuppressWarnings("NullAway.Init") // Set once the scene runs.
 final class Scene implements ClientListener {
     private static final int CLIENT_ZONE = 3;
+    private static final int SECOND_NORTH_ZONE = 4;
 
     final FakeWorld world = new FakeWorld(5);
     final ScriptedGateway north = new ScriptedGateway();
@@ -47,6 +48,16 @@ final class Scene implements ClientListener {
             world.network().setDelay(CLIENT_ZONE, site.ordinal(), 100_000, 0);
             gateways.add(new GatewayAddress(site, address));
         }
+    }
+
+    /** Call it before the start. The client prefers the one that was there. */
+    ScriptedGateway addGatewayInNorth() {
+        var added = new ScriptedGateway();
+        var address = new Address("north-2", 1);
+        world.newLoop("north-2", SECOND_NORTH_ZONE).start(own -> added.listen(own, address));
+        world.network().setDelay(CLIENT_ZONE, SECOND_NORTH_ZONE, 100_000, 0);
+        gateways.add(0, new GatewayAddress(Site.NORTH, address));
+        return added;
     }
 
     Scene start() {
@@ -90,6 +101,13 @@ final class Scene implements ClientListener {
 
     void silence(Site site) {
         world.network().cut(CLIENT_ZONE, site.ordinal());
+        if (site == Site.NORTH) {
+            world.network().cut(CLIENT_ZONE, SECOND_NORTH_ZONE);
+        }
+    }
+
+    void cutOffNorthsFirstGateway() {
+        world.network().cut(CLIENT_ZONE, Site.NORTH.ordinal());
     }
 
     /** Submits a new order of account 1 on instrument 1. Tags count from 1. */

@@ -122,6 +122,8 @@ final class ScriptedGateway implements Duty {
 
     /** The cursors of each logon but a probe's, as "shard:position:number". */
     final List<List<String>> logons = new ArrayList<>();
+
+    int probes;
     /** Of each StartFrom that followed a logon with defersStart. */
     final List<String> firstLogons = new ArrayList<>();
 
@@ -667,6 +669,7 @@ final class ScriptedGateway implements Duty {
                 }
             }
             boolean isProbe = in.session() == 0;
+            probes += isProbe ? 1 : 0;
             if (!in.key().equals(key)) {
                 close(link, CloseCode.BAD_KEY, "no firm has this key");
             } else if (awayShard != null && !startsLate) {
