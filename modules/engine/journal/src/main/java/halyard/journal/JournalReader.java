@@ -37,6 +37,11 @@ public final class JournalReader {
         return buffer;
     }
 
+    /** Whether {@link #find} needs no disk for any batch from this offset on. */
+    public boolean isInMemory(long offset) {
+        return offset >= ring.start();
+    }
+
     /** The index in {@link #buffer} of the batch at an offset between the journal's start and end. */
     public int find(long offset) {
         if (offset >= ring.start()) {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** Something rare that runs should reach. The totals show whether the seeds test what they are meant to. */
 public enum Milestone {
     TAKEOVER("epochs begun", "leads epoch"),
+    KEPT_IDS("new primaries that had kept the recent IDs", "has kept the recent IDs"),
     CAMPAIGN("campaigns begun", "asks for epoch"),
     FAILED_CAMPAIGN("campaigns given up", "gives up epoch"),
     PROPOSAL("epochs proposed to West", "proposes epoch"),

@@ -61,6 +61,10 @@ public final class KnownIds {
         return latest.next();
     }
 
+    boolean isEmpty() {
+        return latest.next() == latest.oldest();
+    }
+
     long firstUnmatched() {
         return firstUnmatched;
     }
@@ -185,6 +189,22 @@ public final class KnownIds {
     /** Notes an action that the journal already has. */
     void add(Action action) {
         add(action, latest.hash(action, action.clientId), latest.hash(action, action.refId));
+    }
+
+    /** Notes matched actions, whose cache misses overlap. Of the IDs that cancels name, only a reserved one must be here. */
+    void addMatched(Action[] group, int count) {
+        for (int i = 0; i < count; i++) {
+            hashes[i] = latest.hash(group[i], group[i].clientId);
+        }
+        loaded += latest.warmLines(hashes, count);
+        for (int i = 0; i < count; i++) {
+            Action action = group[i];
+            if (action.kind == ActionKind.CANCEL && action.reservation) {
+                add(action, hashes[i], latest.hash(action, action.refId));
+            } else {
+                latest.add(hashes[i], action, action.clientId, false);
+            }
+        }
     }
 
     private void add(Action action, long ownHash, long refHash) {

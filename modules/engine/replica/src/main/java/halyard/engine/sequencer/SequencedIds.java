@@ -10,7 +10,7 @@ import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
 
 /**
- * The latest IDs that this primary has sequenced, or that its cancels named. Whole IDs lie in a ring in the order that they came, and
+ * The latest IDs that were sequenced, or that cancels named. Whole IDs lie in a ring in the order that they came, and
  * are numbered so. An index finds them by hash, with one cache line for a miss. Nothing is ever deleted from the index:
  * a number that has left the ring means a free place.
  */

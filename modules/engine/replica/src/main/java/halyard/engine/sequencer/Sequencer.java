@@ -34,6 +34,7 @@ public final class Sequencer {
     private final Replication replication;
     private final MatcherView matcher;
     private final KnownIds ids;
+    private final MatchedIds matchedIds;
     private final Room room;
     private final UnmatchedBatches unmatched = new UnmatchedBatches();
     private final Members members = new Members();
@@ -91,6 +92,7 @@ public final class Sequencer {
         this.room = room;
         this.maxInFlightBytes = maxInFlightBytes;
         tail = journal.newReader();
+        matchedIds = new MatchedIds(journal, ids);
 
         sweepRoom = new SweepRoom(matcher);
         batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
@@ -182,7 +184,8 @@ public final class Sequencer {
             featureLevel = start.featureLevel();
             inheritedMicros = start.journalMicros();
             uncountedMicros = start.uncountedMicros();
-            ids.restart(start.historyOffset());
+            matchedIds.endAt(start.journalOffset(), start.historyOffset());
+            loop.log(ids.isEmpty() ? "knows no recent IDs yet" : "has kept the recent IDs");
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
             holders.reset(room.census().sessions(), Era.of(epoch));
@@ -199,6 +202,13 @@ public final class Sequencer {
         if (state == State.READY) {
             followMatcher();
             followClock();
+        }
+    }
+
+    /** A backup's part. No ack needs it, so it comes last in a turn. */
+    public void followMatchedIds() {
+        if (state == State.NOT_LEADING) {
+            matchedIds.follow(matcher.offset(), matcher.progress.historyOffset);
         }
     }
 
