@@ -18,6 +18,7 @@ final class WebSocketClient extends TextClient {
         final HeardStream heard;
         long position;
         long reportNumber;
+        int era;
         long seen;
 
         Cursor(int shard, HeardStream heard, long position) {
@@ -72,6 +73,7 @@ final class WebSocketClient extends TextClient {
                         .put("shard", shard)
                         .put("position", cursor.position)
                         .put("report_number", cursor.reportNumber)
+                        .put("era", cursor.era)
                         .put("seen", cursor.seen);
             }
         }
@@ -109,6 +111,7 @@ final class WebSocketClient extends TextClient {
                 Math.max(cursor.position, ofShard.path("report_position").asLong(NO_POSITION));
         cursor.reportNumber =
                 Math.max(cursor.reportNumber, ofShard.path("report_number").asLong());
+        cursor.era = Math.max(cursor.era, ofShard.path("era").asInt());
         if (cursor.position != NO_POSITION) {
             cursor.heard.onStarted();
         }
@@ -119,8 +122,11 @@ final class WebSocketClient extends TextClient {
         long position = report.path("position").asLong();
         venue.onHeard(cursor.shard, position);
         reports.add(report);
-        cursor.seen = Math.max(cursor.seen, position);
-        if (!report.path("repeat").asBoolean()) {
+        int era = report.path("era").asInt();
+        boolean isRepeat = report.path("repeat").asBoolean();
+        cursor.seen = isRepeat && era > cursor.era ? cursor.seen : Math.max(cursor.seen, position);
+        if (!isRepeat) {
+            cursor.era = Math.max(cursor.era, era);
             cursor.position = position - 1;
             cursor.reportNumber = report.path("report_number").asLong();
             venue.findings.require(
