@@ -215,6 +215,10 @@
   <sbe:message name="QueryFresh" id="50" description="Answered by Fresh, or within a second by QueryFailed. Other queries are answered from whatever the replica has matched.">
     <field name="request" id="1" type="int64"/>
   </sbe:message>
+  <sbe:message name="QueryOpen" id="451" sinceVersion="9" description="Which of these orders are open? It needs no disk and no credit. Each is answered by OpenAmong, in order.">
+    <field name="request" id="2" type="int64"/>
+    <data name="names" id="1" type="Bytes" description="For each order: its account and instrument as varints, and ClientId.write"/>
+  </sbe:message>
   <sbe:message name="QuerySessions" id="53" description="Answered by Sessions.">
     <field name="request" id="1" type="int64"/>
     <data name="sessions" id="2" type="Bytes" description="Up to 2,048 keys, as varints"/>
@@ -377,6 +381,13 @@
   </sbe:message>
   <sbe:message name="Undecided" id="196" description="In place of a Reject, for a resubmission whose lookup was given up. Its ID may have an outcome.">
     <field name="attempt" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="DiskIsBusy" id="450" sinceVersion="9" description="The attempt's lookup waits behind many of its firm's. Its answer follows.">
+    <field name="attempt" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OpenAmong" id="452" sinceVersion="9" description="By whatever the replica has matched, so it is only a hint.">
+    <field name="request" id="2" type="int64"/>
+    <data name="flags" id="1" type="Bytes" description="A byte for each order: 1 if it is open, and else 0"/>
   </sbe:message>
   <sbe:message name="Define" id="60" description="A gateway offers the primary what its shard lacks of the directory. There is no answer but ShardRules.">
     <data name="definitions" id="1" type="Bytes" description="Setting.encode, of definitions"/>

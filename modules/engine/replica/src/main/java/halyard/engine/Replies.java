@@ -27,6 +27,7 @@ import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
 import halyard.shardprotocol.sbe.CreditEncoder;
+import halyard.shardprotocol.sbe.DiskIsBusyEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FilePartEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
@@ -40,6 +41,7 @@ import halyard.shardprotocol.sbe.LaterGenerationEncoder;
 import halyard.shardprotocol.sbe.LevelsEncoder;
 import halyard.shardprotocol.sbe.MarketsEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.OpenAmongEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.OverrideStateEncoder;
 import halyard.shardprotocol.sbe.Phase;
@@ -153,6 +155,21 @@ public final class Replies {
         link.commit(new UndecidedEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .attempt(attempt)
+                .limit());
+    }
+
+    public void diskIsBusy(long attempt) {
+        link.commit(new DiskIsBusyEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .attempt(attempt)
+                .limit());
+    }
+
+    public void openAmong(long request, DirectBuffer flags, int count) {
+        link.commit(new OpenAmongEncoder()
+                .wrapAndApplyHeader(claim(count), 0, header)
+                .request(request)
+                .putFlags(flags, 0, count)
                 .limit());
     }
 

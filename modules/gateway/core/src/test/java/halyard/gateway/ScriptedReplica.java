@@ -32,6 +32,7 @@ import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
+import halyard.shardprotocol.sbe.DiskIsBusyEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
@@ -42,12 +43,14 @@ import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
+import halyard.shardprotocol.sbe.OpenAmongEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
+import halyard.shardprotocol.sbe.QueryOpenDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QuerySessionsDecoder;
@@ -130,6 +133,11 @@ final class ScriptedReplica implements Duty {
     int featureLevel = FeatureLevel.CURRENT;
 
     boolean givesUpLookups;
+    /** It says of each attempt that its lookup meets a long queue. */
+    boolean hasBusyDisk;
+
+    boolean ignoresOpenQueries;
+    int openQueries;
 
     boolean ignoresDefinitions;
     boolean ignoresViews;
@@ -297,6 +305,7 @@ final class ScriptedReplica implements Duty {
                     confirm(new QueryFreshDecoder()
                             .wrapAndApplyHeader(frame, 0, in)
                             .request());
+                case QueryOpenDecoder.TEMPLATE_ID -> tellOpen(new QueryOpenDecoder().wrapAndApplyHeader(frame, 0, in));
                 case QueryOrderDecoder.TEMPLATE_ID -> find(new QueryOrderDecoder().wrapAndApplyHeader(frame, 0, in));
                 case QueryOrdersDecoder.TEMPLATE_ID -> {
                     sendRules();
@@ -434,6 +443,12 @@ final class ScriptedReplica implements Duty {
 
         private void submit(long number, int sentTo, Action action) {
             attempts.add(action.clientId + "@" + sentTo);
+            if (hasBusyDisk) {
+                send(frame -> new DiskIsBusyEncoder()
+                        .wrapAndApplyHeader(frame, 0, out)
+                        .attempt(number)
+                        .limit());
+            }
             if (swallowing) {
                 swallowed.add(new Action());
                 swallowed.get(swallowed.size() - 1).set(action);
@@ -565,6 +580,27 @@ final class ScriptedReplica implements Duty {
                         .position(shard.position + confirmsAhead)
                         .limit());
             }
+        }
+
+        private void tellOpen(QueryOpenDecoder query) {
+            openQueries++;
+            if (ignoresOpenQueries) {
+                return;
+            }
+            ByteReader names = bytesAt(query.buffer(), query.limit());
+            byte[] flags = encode(to -> {
+                for (var id = new ClientId(); names.hasMore(); ) {
+                    int account = names.readVarInt();
+                    int instrument = names.readVarInt();
+                    id.read(names);
+                    to.writeByte(shard.books.isOpen(account, instrument, id) ? 1 : 0);
+                }
+            });
+            send(frame -> new OpenAmongEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(query.request())
+                    .putFlags(flags, 0, flags.length)
+                    .limit());
         }
 
         private void find(QueryOrderDecoder query) {

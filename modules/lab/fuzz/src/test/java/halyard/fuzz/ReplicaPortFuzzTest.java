@@ -29,6 +29,7 @@ import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
+import halyard.shardprotocol.sbe.QueryOpenEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
@@ -100,6 +101,10 @@ class ReplicaPortFuzzTest {
                 }),
                 Frames.encode(frame -> new QueryFreshEncoder()
                         .wrapAndApplyHeader(frame, 0, header)
+                        .limit()),
+                Frames.encode(frame -> new QueryOpenEncoder()
+                        .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+                        .putNames(new byte[] {3, 1, 1, 'a'}, 0, 4)
                         .limit()),
                 Frames.encode(frame -> new QuerySessionsEncoder()
                         .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())

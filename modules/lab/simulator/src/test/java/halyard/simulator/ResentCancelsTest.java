@@ -90,6 +90,21 @@ final class ResentCancelsTest extends MarketScenario {
     }
 
     @Test
+    void aBacklogThatTheDiskCanReadInTimeIsRefusedNothing() {
+        for (int step = 0; step < 30; step++) {
+            for (int number = 0; number < 2 * READS_A_SECOND * STEP_MS / 1000; number++) {
+                cancel(100 * step + number);
+            }
+            run(STEP_MS);
+        }
+
+        resendFor(1000, step -> {});
+
+        assertThat(otherAnswers).isEmpty();
+        assertThat(outcomes).hasSize(30 * 2 * READS_A_SECOND * STEP_MS / 1000);
+    }
+
+    @Test
     void anotherFirmLosesNoOrder() {
         var other = new PlainClient(venue, Site.NORTH, 10, OTHER_KEY, 1, OptionalLong.empty(), false, client -> {});
         other.account = OTHER_ACCOUNT;
@@ -117,6 +132,22 @@ final class ResentCancelsTest extends MarketScenario {
 
         assertThat(cancelled).isEqualTo(OPEN_ORDERS);
         assertThat(outcomes).hasSizeLessThan(BACKLOG / 2);
+    }
+
+    @Test
+    void noCancelOfAnOpenOrderIsRejectedOrWaitsForTheDisk() {
+        resendAll();
+        resendFor(2000, step -> {});
+        loud.resubmits = false;
+        for (int number = 0; number < OPEN_ORDERS; number++) {
+            cancel(OPEN + number);
+        }
+        loud.resubmits = true;
+
+        resendFor(5 * STEP_MS, step -> {});
+
+        assertThat(otherAnswers).allMatch(answer -> answer.equals("UNKNOWN"));
+        assertThat(cancelled).isEqualTo(OPEN_ORDERS);
     }
 
     private void resendAll() {

@@ -22,6 +22,11 @@ final class DiskWaits {
     private static final long REVIEW_INTERVAL_NS = 2_000_000;
     private static final long QUICK_READ_NS = 5_000_000;
 
+    /** A firm's queue is long once its first has waited so long, or it has this part of all places. */
+    private static final long LONG_QUEUE_NS = 50_000_000;
+
+    private static final int LONG_QUEUE_PARTS = 64;
+
     private static final int LEAST_WINDOW = 32;
     /** Twice the readers. More help only while the file cache answers, when each reader takes many at once. */
     private static final int USUAL_WINDOW = 128;
@@ -70,6 +75,14 @@ final class DiskWaits {
         wait.turnByNs = Math.min(expiresNs, nowNs + MAX_WAIT_FOR_TURN_NS);
         wait.addedNs = nowNs;
         disk.add(wait, nowNs);
+    }
+
+    /** Whether it would wait behind more of its firm's than keep the disk busy. */
+    boolean meetsLongQueue(DiskWait wait, long nowNs) {
+        ArrayDeque<DiskWait> queue = disk.lineOf(wait).of(wait.rank);
+        return !queue.isEmpty()
+                && (queue.size() > disk.maxWaiting / LONG_QUEUE_PARTS
+                        || nowNs - queue.getFirst().addedNs > LONG_QUEUE_NS);
     }
 
     boolean isEmpty() {

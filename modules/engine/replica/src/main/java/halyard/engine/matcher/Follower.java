@@ -17,6 +17,7 @@ import halyard.shardprotocol.sbe.FindTimeDecoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.QueryMarketsDecoder;
+import halyard.shardprotocol.sbe.QueryOpenDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryRiskDecoder;
@@ -122,6 +123,8 @@ final class Follower {
             case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
 
             case QueryMarketsDecoder.TEMPLATE_ID -> queries.queryMarkets(request.rest());
+            case QueryOpenDecoder.TEMPLATE_ID ->
+                queries.queryOpen(request.as(new QueryOpenDecoder()).request(), request.rest());
             case QueryRiskDecoder.TEMPLATE_ID -> queries.queryRisk(request.as(new QueryRiskDecoder()));
             case QueryTripsDecoder.TEMPLATE_ID -> queries.queryTrips(request.as(new QueryTripsDecoder()));
             case QuerySessionsDecoder.TEMPLATE_ID ->

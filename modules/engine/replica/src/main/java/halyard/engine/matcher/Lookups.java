@@ -150,6 +150,10 @@ final class Lookups {
         question.rank = rankOf(question);
         if (question.rank == DiskWait.Rank.CANCEL && !MassCancel.isStandIn(action)) {
             question.shedding = DiskWait.Shedding.AS_A_CANCEL;
+            Replies replies = repliesByLink.apply(question.link);
+            if (replies != null && waits.meetsLongQueue(question, loop.nanoTime())) {
+                replies.diskIsBusy(question.number);
+            }
         }
         if (question.ticket != Question.NO_TICKET && action.kind == ActionKind.NEW) {
             question.isArriving = true;

@@ -26,6 +26,7 @@ import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -155,6 +156,21 @@ final class Queries {
                     .firmOf(account);
             waits.add(query, parts.loop().nanoTime(), Long.MAX_VALUE);
         }
+    }
+
+    /** For a paced session's cancels, each of which would cost far more as an attempt. */
+    void queryOpen(long request, ByteReader orderNames) {
+        Books books = parts.matcher().state().books;
+        var id = new ClientId();
+        var flags = new ExpandableArrayBuffer();
+        int count = 0;
+        while (orderNames.hasMore()) {
+            int account = orderNames.readVarInt();
+            int instrument = orderNames.readVarInt();
+            id.read(orderNames);
+            flags.putByte(count++, (byte) (books.isOpen(account, instrument, id) ? 1 : 0));
+        }
+        replies.openAmong(request, flags, count);
     }
 
     void querySessions(long request, ByteReader keys) {

@@ -49,7 +49,7 @@ final class Connection extends EncodingClient implements LinkHandler, Requester 
 
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
 
-    /** Rejects are cheap, and a connection's cancels wait behind them. */
+    /** Rejects are cheap, and a connection's cancels wait behind them. A paced session's cancels aren't cheap. */
     private static final int SHEDDING_READ_BYTES = 256 << 10;
 
     /** When feeds make the turns long, a busy session needs more of each than a burst should get. */
@@ -91,7 +91,8 @@ final class Connection extends EncodingClient implements LinkHandler, Requester 
     public boolean isBehind() {
         long awakeNs = port.core.awakeNs();
         boolean sheds = queue.sheds(link.inputSinceNs(), awakeNs, port.core.busyNs());
-        int wanted = sheds ? SHEDDING_READ_BYTES : queue.isFilled(awakeNs) ? FILLED_READ_BYTES : 0;
+        boolean readsMost = sheds && !Objects.requireNonNull(session).isPaced(awakeNs);
+        int wanted = readsMost ? SHEDDING_READ_BYTES : queue.isFilled(awakeNs) ? FILLED_READ_BYTES : 0;
         if (wanted != readBytes) {
             readBytes = wanted;
             link.setReadPerTurn(wanted);

@@ -57,8 +57,12 @@ final class Attempt extends Lane.Entry {
 
     long queuedAs;
     boolean isHeldCancel;
-    /** See {@link Pacing#isLate}. */
+
+    // For the Pacing.
     boolean wasSentLate;
+    boolean isInWindow;
+    boolean isExcess;
+    Triage.Finding finding = Triage.Finding.NOT_OPEN;
 
     /** If it has left the ring, the number that it was sent with, until it gets another. Otherwise 0. */
     long ringNumber;

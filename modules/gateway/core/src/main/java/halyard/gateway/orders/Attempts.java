@@ -2,6 +2,7 @@ package halyard.gateway.orders;
 
 import halyard.gateway.base.CoreLimits;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -57,6 +58,11 @@ final class Attempts {
 
     boolean admitsLookup(Sender sender, boolean urgent) {
         return quota.admitsLookup(sender, urgent);
+    }
+
+    /** See {@link Quota#keepsPaced}. */
+    boolean keepsPaced(Sender sender) {
+        return quota.keepsPaced(sender);
     }
 
     boolean isQuiet(Sender sender) {
@@ -137,6 +143,18 @@ final class Attempts {
     /** Whether so many attempts at this very action are pending outside the ring. */
     boolean hasAttemptsAt(Action action, int least) {
         return table.hasAttemptsAt(action, least);
+    }
+
+    /** False only if its firm has no new order outside the ring. */
+    boolean mayHaveOrdersOf(Sender sender) {
+        return quota.ordersOfFirm(sender) > 0;
+    }
+
+    /** Whether a new order with this very session, scope and ID is pending outside the ring. */
+    boolean hasNewOrderAt(Action action) {
+        table.hashAll();
+        Attempt newest = table.firstHashedAt(action);
+        return newest != null && newest.action.kind == ActionKind.NEW;
     }
 
     /** The tag of the sender's oldest pending attempt at this very action, if it has one. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * their own, and wait for as long as it takes. New orders wait through a burst, but once their lane has stood for longer
  * than one, they wait only a moment and the rest are turned away. That falls on whoever has the longest line, and
  * never on a session whose {@link Demand} is modest. If the lane stands only because some sessions' orders are behind their own
- * cancels, it falls on those alone.
+ * cancels, it falls on those alone. A {@linkplain Pacing paced} session's cancels and reduces wait in a third lane.
  *
  * <p>While North or South is lost they may wait much longer. Acks wait for West then anyway, and the other site has too little
  * to spare for the retries, and for cancels of orders that never entered. Those would keep the shedding going.
@@ -40,8 +40,10 @@ final class Backlog {
     private final int shard;
     private final Demand demand;
     private final Pacing pacing;
+    private final Triage triage;
     private final BooleanSupplier isSiteLost;
     private final Lane<Attempt> urgent = new Lane<>(Attempt.class);
+    private final Lane<Attempt> paced = new Lane<>(Attempt.class);
     private final Lane<Attempt> orders = new Lane<>(Attempt.class);
     private final int[] ordersByInstrument = new int[INSTRUMENT_COUNTERS];
     private final Predicate<Attempt> isFirstOfItsSession = this::isFirstOfItsSession;
@@ -65,7 +67,8 @@ final class Backlog {
     /** The pace at which orders have lately left while others waited. */
     private double ordersPerNs;
 
-    Backlog(AwakeClock clock, int shard, Pacing pacing, BooleanSupplier isSiteLost) {
+    Backlog(AwakeClock clock, int shard, Pacing pacing, Triage triage, BooleanSupplier isSiteLost) {
+        this.triage = triage;
         this.pacing = pacing;
         this.isSiteLost = isSiteLost;
         this.clock = clock;
@@ -74,16 +77,19 @@ final class Backlog {
     }
 
     boolean isEmpty() {
-        return urgent.size() == 0 && orders.size() == 0;
+        return urgent.size() == 0 && paced.size() == 0 && orders.size() == 0;
     }
 
-    /** Whether nothing waits, and nothing has lately been shed. */
+    /** Whether nothing waits, and nothing is paced or has lately been shed. */
     boolean isIdle() {
-        return isEmpty() && clock.nowNs() >= standsUntilNs;
+        return isEmpty() && pacing.isIdle() && clock.nowNs() >= standsUntilNs;
     }
 
     /** Whether an attempt would pass nothing that it mustn't, and nothing of its own kind. */
     boolean isClearFor(Attempt attempt) {
+        if (attempt.action.kind.isUrgent() && isPaced(attempt.owner())) {
+            return false;
+        }
         if (isEmpty() && heldCancels == 0) {
             return true;
         }
@@ -91,8 +97,7 @@ final class Backlog {
         return switch (attempt.action.kind) {
             case CANCEL -> urgent.size() == 0;
             case REDUCE -> urgent.size() == 0 && lines.orders().isEmpty();
-            case NEW, REPLACE ->
-                orders.size() == 0 && heldCancels == 0 && lines.urgent().isEmpty();
+            case NEW, REPLACE -> orders.size() == 0 && heldCancels == 0 && firstUrgentOf(lines) == null;
         };
     }
 
@@ -123,12 +128,49 @@ final class Backlog {
         ActionKind kind = attempt.action.kind;
         boolean inOrder = !kind.isUrgent()
                 || (kind == ActionKind.REDUCE && !lines.orders().isEmpty());
-        (inOrder ? lines.orders() : lines.urgent()).add(attempt);
+        if (inOrder) {
+            lines.orders().add(attempt);
+        } else if (held || !isPaced(attempt.owner())) {
+            lines.urgent().add(attempt);
+        } else {
+            addPaced(attempt, lines);
+        }
     }
 
     void markAsHeld(Attempt cancel) {
         heldCancels += cancel.isHeldCancel ? 0 : 1;
         cancel.isHeldCancel = true;
+        unpace(cancel);
+    }
+
+    /** Paces the session of a cancel or a reduce, with all of those that it has waiting. See {@link Pacing#onExcess}. */
+    void onExcess(Attempt excess) {
+        if (!excess.action.kind.isUrgent()) {
+            return;
+        }
+        if (!isPaced(excess.owner())) {
+            Lines lines = linesOf(excess.owner());
+            urgent.forEachIn(lines.urgent(), attempt -> {
+                if (!attempt.isHeldCancel) {
+                    lines.urgent().remove(attempt);
+                    addPaced(attempt, lines);
+                }
+            });
+        }
+        pacing.onExcess(excess);
+    }
+
+    boolean hasPaced(Attempt attempt) {
+        return linesOf(attempt.owner()).paced().equals(attempt.line);
+    }
+
+    /** Lets a cancel leave the paced lane, if it is there. */
+    void unpace(Attempt cancel) {
+        if (hasPaced(cancel)) {
+            Lines lines = linesOf(cancel.owner());
+            lines.paced().remove(cancel);
+            lines.urgent().add(cancel);
+        }
     }
 
     /** Does nothing if it isn't waiting. */
@@ -142,10 +184,8 @@ final class Backlog {
     /** Offers the exit what a link has credit for. It must {@link #remove} each. */
     void serve(ReplicaRequests link, Lane.Exit<Attempt> exit) {
         if (!isEmpty()) {
-            urgent.serve(
-                    link.credit(true, urgent.size()),
-                    attempt -> !pacing.isPaced(attempt) || link.hasPacedCredit(),
-                    exit);
+            urgent.serve(link.credit(true, urgent.size()), attempt -> true, exit);
+            paced.serve(link.credit(true, paced.size()), attempt -> pacing.hasRoom(), exit);
             servedSinceLook +=
                     heldCancels > 0 ? 0 : orders.serve(link.credit(false, orders.size()), isFirstOfItsSession, exit);
             ampleNs = heldCancels == 0 && link.credit(false, 1) > 0 ? clock.nowNs() : ampleNs;
@@ -187,6 +227,7 @@ final class Backlog {
 
     void forEach(Lane.Exit<Attempt> exit) {
         urgent.forEachBefore(Long.MAX_VALUE, attempt -> true, exit);
+        paced.forEachBefore(Long.MAX_VALUE, attempt -> true, exit);
         orders.forEachBefore(Long.MAX_VALUE, attempt -> true, exit);
     }
 
@@ -195,7 +236,7 @@ final class Backlog {
     Attempt firstOf(Sender sender) {
         Lines lines = linesOf(sender);
         Attempt order = orders.firstOf(lines.orders());
-        return order != null && isFirstOfItsSession(order) ? order : urgent.firstOf(lines.urgent());
+        return order != null && isFirstOfItsSession(order) ? order : firstUrgentOf(lines);
     }
 
     private boolean wouldWaitTooLong(Lane.Line line, int instrument) {
@@ -208,8 +249,29 @@ final class Backlog {
     }
 
     private boolean isFirstOfItsSession(Attempt order) {
-        Attempt cancel = urgent.firstOf(linesOf(order.owner()).urgent());
+        Attempt cancel = firstUrgentOf(linesOf(order.owner()));
         return cancel == null || cancel.queuedAs > order.queuedAs;
+    }
+
+    private @Nullable Attempt firstUrgentOf(Lines lines) {
+        Attempt unpaced = urgent.firstOf(lines.urgent());
+        Attempt first = paced.firstOf(lines.paced());
+        return first == null || (unpaced != null && unpaced.queuedAs < first.queuedAs) ? unpaced : first;
+    }
+
+    /** It lasts while any wait, so that no reduce passes another. */
+    private boolean isPaced(Sender sender) {
+        return pacing.isPaced(sender)
+                || (paced.size() > 0 && !linesOf(sender).paced().isEmpty());
+    }
+
+    private void addPaced(Attempt attempt, Lines lines) {
+        lines.paced().add(attempt);
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            triage.add(attempt);
+        } else {
+            attempt.finding = Triage.Finding.NOT_OPEN;
+        }
     }
 
     private void count(Attempt attempt, int change) {
@@ -223,7 +285,7 @@ final class Backlog {
         Lines lines = sender.on(shard).lines;
         if (lines == null) {
             int firm = sender.firmId();
-            lines = new Lines(urgent.newLine(firm), orders.newLine(firm), demand.newSource(firm));
+            lines = new Lines(urgent.newLine(firm), paced.newLine(firm), orders.newLine(firm), demand.newSource(firm));
             sender.on(shard).lines = lines;
         }
         return lines;

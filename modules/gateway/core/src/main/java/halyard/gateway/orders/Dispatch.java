@@ -10,6 +10,7 @@ final class Dispatch {
     final int shard;
     final Attempts attempts;
     final Pacing pacing;
+    final Triage triage;
     final Backlog backlog;
     final SessionOrderQueue sessionOrderQueue;
     final RateLimits rates;
@@ -23,7 +24,8 @@ final class Dispatch {
         this.rates = rates;
         attempts = new Attempts(shard, context.limits(), context.loop().random().nextLong());
         pacing = new Pacing(context.clock(), shard);
-        backlog = new Backlog(context.clock(), shard, pacing, replicas::lacksANearSite);
+        triage = new Triage(attempts);
+        backlog = new Backlog(context.clock(), shard, pacing, triage, replicas::lacksANearSite);
         sessionOrderQueue = new SessionOrderQueue(attempts::find);
     }
 
@@ -48,6 +50,7 @@ final class Dispatch {
     void enqueue(Attempt attempt, boolean held) {
         attempts.renumber(attempt);
         lookups.onEnded(attempt);
+        pacing.onEnded(attempt);
         attempt.state = Attempt.State.QUEUED;
         backlog.add(attempt, held);
     }
@@ -55,6 +58,7 @@ final class Dispatch {
     void forget(Attempt attempt) {
         rates.endLoan(attempt, false);
         lookups.onEnded(attempt);
+        pacing.onEnded(attempt);
         backlog.remove(attempt);
         attempts.remove(attempt);
     }

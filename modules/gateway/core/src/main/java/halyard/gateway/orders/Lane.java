@@ -145,6 +145,14 @@ final class Lane<T extends Lane.Entry> {
         }
     }
 
+    /** The exit may remove each. */
+    void forEachIn(Line line, Exit<T> exit) {
+        for (Entry attempt = line.first, next; attempt != null; attempt = next) {
+            next = attempt.behind;
+            exit.take(type.cast(attempt));
+        }
+    }
+
     private void onAdded(Line line) {
         size++;
         if (!line.hasTurn) {

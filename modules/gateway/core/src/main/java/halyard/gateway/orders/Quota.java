@@ -56,6 +56,15 @@ final class Quota {
                 : FairShare.hasRoom(shareOf(sender).orders, isQuiet ? free() : free() - capacity / 8, isQuiet);
     }
 
+    /** For a paced cancel of an order that is not open. Those leave half of the places, so that the firm's next is still admitted. */
+    boolean keepsPaced(Sender sender) {
+        return isQuiet(sender) || FairShare.hasRoom(shareOf(sender).urgent, free() - capacity / 2);
+    }
+
+    int ordersOfFirm(Sender sender) {
+        return shareOf(sender).orders;
+    }
+
     boolean isQuiet(Sender sender) {
         return sender.on(shard).pendingAttempts <= Math.min(QUIET_PENDING, capacity / 32);
     }

@@ -10,6 +10,7 @@ import halyard.orders.RejectCause;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +110,7 @@ final class Router {
         } else {
             attempt.isMissed = true;
             if (cause == RejectCause.OVERLOAD) {
-                pacing.onWasted(attempt);
+                backlog.onExcess(attempt);
             }
             rejects.reject(attempt, cause);
             return; // Neither the primary nor the credit has changed.
@@ -120,9 +121,20 @@ final class Router {
     void onUndecided(long number) {
         Attempt attempt = attempts.find(number);
         if (attempt != null) {
-            pacing.onWasted(attempt);
+            backlog.onExcess(attempt);
             rejects.onUndecided(attempt);
         }
+    }
+
+    void onDiskIsBusy(long number) {
+        Attempt attempt = attempts.find(number);
+        if (attempt != null) {
+            backlog.onExcess(attempt);
+        }
+    }
+
+    void onOpenAmong(long request, DirectBuffer flags) {
+        dispatch.triage.onAnswer(request, flags, this::onFinding);
     }
 
     void onAmbiguous(long number) {
@@ -193,6 +205,7 @@ final class Router {
             endHandover(false);
         }
         serveBacklog();
+        dispatch.triage.work(replicas.index());
         if (!sessionOrderQueue.isEmpty()) {
             sessionOrderQueue.release(leavesLine);
         }
@@ -328,22 +341,29 @@ final class Router {
 
     private void giveUp(Attempt overdue) {
         if (overdue.wasSentLate) {
-            pacing.onWasted(overdue);
+            backlog.onExcess(overdue);
         }
         rejects.giveUp(overdue);
     }
 
+    private void onFinding(Attempt cancel) {
+        if (cancel.finding == Triage.Finding.OPEN) {
+            backlog.unpace(cancel);
+        } else if (backlog.hasPaced(cancel) && !attempts.keepsPaced(cancel.owner())) {
+            rejects.giveUp(cancel);
+        }
+    }
+
     private void sendOnCredit(Attempt attempt) {
-        boolean isPaced = attempt.action.kind.isUrgent() && pacing.isPaced(attempt);
         attempt.wasSentLate = pacing.isLate(attempt);
-        if (isPaced && attempt.wasSentLate) {
-            giveUp(attempt);
-            return;
+        if (backlog.hasPaced(attempt)) {
+            if (attempt.wasSentLate && attempt.finding == Triage.Finding.NOT_OPEN) {
+                rejects.giveUp(attempt);
+                return;
+            }
+            pacing.onSent(attempt);
         }
         sendWaiting(attempt);
-        if (isPaced) {
-            Objects.requireNonNull(replicas.primary()).requests.onPacedSent();
-        }
     }
 
     private void sendWaiting(Attempt attempt) {

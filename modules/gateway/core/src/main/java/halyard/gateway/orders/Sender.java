@@ -49,6 +49,7 @@ public abstract class Sender extends Caller {
 
     final OrderListener listener;
     int pendingMassCancels;
+    long pacedUntilNs;
 
     private final @Nullable OnShard[] onShards;
     private long programName;
@@ -89,6 +90,11 @@ public abstract class Sender extends Caller {
     /** Loads the cache lines that an order or an ack needs of it. The sum only keeps those loads. */
     public long warm() {
         return key + tickedNs + seenToHold;
+    }
+
+    /** On any shard. See {@link Pacing}. */
+    public boolean isPaced(long awakeNs) {
+        return awakeNs < pacedUntilNs;
     }
 
     public boolean awaitsMassCancels() {

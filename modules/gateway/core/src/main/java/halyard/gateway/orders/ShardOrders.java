@@ -144,6 +144,17 @@ public final class ShardOrders {
         }
     }
 
+    public void onDiskIsBusy(long number) {
+        if (!Lookups.owns(number)) {
+            router.onDiskIsBusy(number);
+            admission.review();
+        }
+    }
+
+    public void onOpenAmong(long request, DirectBuffer flags) {
+        router.onOpenAmong(request, flags);
+    }
+
     public void onRepeat(long number, RepeatedGroup group) {
         if (MassCancels.owns(number)) {
             massCancels.onRepeat(number, group.first());

@@ -281,6 +281,16 @@ public final class Shard implements ReplicaListener, Scan.Observer, AckListener 
     }
 
     @Override
+    public void onDiskIsBusy(long number) {
+        orders.onDiskIsBusy(number);
+    }
+
+    @Override
+    public void onOpenAmong(long request, DirectBuffer flags) {
+        orders.onOpenAmong(request, flags);
+    }
+
+    @Override
     public void onRepeat(long number, RepeatedGroup group) {
         orders.onRepeat(number, group);
     }

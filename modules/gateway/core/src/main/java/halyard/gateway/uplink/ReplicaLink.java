@@ -27,6 +27,9 @@ public final class ReplicaLink {
     /** In force, as far as it has matched. */
     public int featureLevel;
 
+    /** Its release knows QueryOpen. */
+    public boolean checksOpenOrders;
+
     /** The journal that it knows of and has not matched. */
     long lagBytes;
 
@@ -141,6 +144,7 @@ public final class ReplicaLink {
         boolean hasLevel9 = status.actingVersion() >= FeatureLevel.SEEN_GUARDS;
         featureLevel = hasLevel9 ? status.featureLevel() : FeatureLevel.OLDEST_PEER;
         requests.setTellsFirstOrders(hasLevel9);
+        checksOpenOrders = hasLevel9;
         statusNs = clock.nowNs();
         isUnheard = status.silenceNs() > 2 * socket.pingIntervalNs;
         answeredNs = isUnheard ? answeredNs : statusNs;

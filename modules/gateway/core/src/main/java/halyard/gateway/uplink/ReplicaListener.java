@@ -56,6 +56,12 @@ public interface ReplicaListener {
     /** The replica has given up looking for the first outcome of a resubmission. */
     void onUndecided(long attempt);
 
+    /** The attempt's lookup waits behind many of its firm's. */
+    void onDiskIsBusy(long attempt);
+
+    /** A byte for each cancel of a QueryOpen, which is 0 unless its order is open. */
+    void onOpenAmong(long request, DirectBuffer flags);
+
     void onRules(long position, int lastRetiredInstrument, List<Setting> settings);
 
     void onQueryAnswer(MessageHeaderDecoder header, DirectBuffer frame);

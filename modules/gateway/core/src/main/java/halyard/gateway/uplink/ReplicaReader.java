@@ -7,12 +7,14 @@ import halyard.orders.Setting;
 import halyard.runtime.Link;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
+import halyard.shardprotocol.sbe.DiskIsBusyDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.GuardAnswerDecoder;
 import halyard.shardprotocol.sbe.GuardedDecoder;
 import halyard.shardprotocol.sbe.LaterGenerationDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.OpenAmongDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
@@ -21,6 +23,7 @@ import halyard.shardprotocol.sbe.UndecidedDecoder;
 import halyard.shardprotocol.sbe.UnguardedDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Decodes what one replica sends, and tells the shard's {@link ReplicaListener}. */
 final class ReplicaReader implements ReplicaSocket.Reader {
@@ -36,6 +39,7 @@ final class ReplicaReader implements ReplicaSocket.Reader {
     private final CreditDecoder credit = new CreditDecoder();
     private final RejectDecoder reject = new RejectDecoder();
     private final UndecidedDecoder undecided = new UndecidedDecoder();
+    private final DiskIsBusyDecoder diskIsBusy = new DiskIsBusyDecoder();
     private final RepeatDecoder repeat = new RepeatDecoder();
     private long repeatedAttempt = -1;
 
@@ -107,6 +111,15 @@ final class ReplicaReader implements ReplicaSocket.Reader {
             case UndecidedDecoder.TEMPLATE_ID ->
                 listener.onUndecided(
                         undecided.wrapAndApplyHeader(frame, 0, header).attempt());
+            case DiskIsBusyDecoder.TEMPLATE_ID ->
+                listener.onDiskIsBusy(
+                        diskIsBusy.wrapAndApplyHeader(frame, 0, header).attempt());
+            case OpenAmongDecoder.TEMPLATE_ID -> {
+                var flags = new UnsafeBuffer();
+                var answer = new OpenAmongDecoder().wrapAndApplyHeader(frame, 0, header);
+                answer.wrapFlags(flags);
+                listener.onOpenAmong(answer.request(), flags);
+            }
             case FilteredDecoder.TEMPLATE_ID -> {
                 replica.filterVersion = Math.max(replica.filterVersion, EventFilter.versionEchoedBy(header, frame));
                 listener.onFiltered(replica.filterVersion);

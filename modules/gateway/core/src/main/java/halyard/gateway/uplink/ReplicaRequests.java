@@ -1,5 +1,6 @@
 package halyard.gateway.uplink;
 
+import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.DirectoryMark;
@@ -30,6 +31,7 @@ import halyard.shardprotocol.sbe.HeedsEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
+import halyard.shardprotocol.sbe.QueryOpenEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryRiskEncoder;
@@ -131,16 +133,6 @@ public final class ReplicaRequests extends LinkRequests {
     /** How many of the wanted attempts of a kind may be sent now. */
     public int credit(boolean urgent, int wanted) {
         return Math.min(wanted, creditOf(urgent).left());
-    }
-
-    /** Whether a paced session may have some of the credit for cancels and reduces. */
-    public boolean hasPacedCredit() {
-        return urgentCredit.hasRoomForPaced();
-    }
-
-    /** The latest cancel or reduce was a paced session's. */
-    public void onPacedSent() {
-        urgentCredit.onPacedSent();
     }
 
     /** The attempts sent on credit since the last call. */
@@ -361,6 +353,20 @@ public final class ReplicaRequests extends LinkRequests {
                 .firm(firm)
                 .account(account)
                 .instrument(instrument)
+                .limit());
+    }
+
+    /** Of the orders that they name. Only for a replica that {@link ReplicaLink#checksOpenOrders}. */
+    public void queryOpen(long request, List<Action> cancels) {
+        byte[] bytes = EncodedLists.encode(cancels, (cancel, to) -> {
+            to.writeVarLong(cancel.account);
+            to.writeVarLong(cancel.instrument);
+            cancel.refId.write(to);
+        });
+        commit(new QueryOpenEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
+                .request(request)
+                .putNames(bytes, 0, bytes.length)
                 .limit());
     }
 
