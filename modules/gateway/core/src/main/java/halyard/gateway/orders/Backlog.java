@@ -191,6 +191,7 @@ final class Backlog {
             ampleNs = heldCancels == 0 && link.credit(false, 1) > 0 ? clock.nowNs() : ampleNs;
         }
         demand.onServed(link.takeSent());
+        link.setWaitingFirms(orders.waitingFirms(), urgent.waitingFirms());
     }
 
     /** Call it every turn, with the loop's own time. It offers the exit what has waited too long, reduces among it. */

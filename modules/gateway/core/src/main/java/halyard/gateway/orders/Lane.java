@@ -108,6 +108,11 @@ final class Lane<T extends Lane.Entry> {
         return size;
     }
 
+    /** It may still count one whose last attempt has just left. */
+    int waitingFirms() {
+        return size == 0 ? 0 : turns.size();
+    }
+
     /** Offers up to {@code credit} attempts to the exit, which must remove each. It passes over lines that can't go, and returns how many went. */
     int serve(int credit, Predicate<T> mayGo, Exit<T> exit) {
         int left = credit;

@@ -64,6 +64,8 @@ public final class ReplicaRequests extends LinkRequests {
     private final Runnable endTurn = this::endTurn;
     private boolean awaitsEndOfTurn;
     private long sentSinceTake;
+    private int firmsWithOrders;
+    private int firmsWithUrgent;
 
     private DirectoryMark heeded = DirectoryMark.START;
     private boolean hasToldHeeded;
@@ -97,8 +99,14 @@ public final class ReplicaRequests extends LinkRequests {
 
     /** For the link to the primary. See {@link CreditShares}. */
     void renewCredit() {
-        orderCredit.allow(core.credit.renew(shard, false, orderCredit.used(), window));
-        urgentCredit.allow(core.credit.renew(shard, true, urgentCredit.used(), window));
+        orderCredit.allow(core.credit.renew(shard, false, orderCredit.used(), firmsWithOrders, window));
+        urgentCredit.allow(core.credit.renew(shard, true, urgentCredit.used(), firmsWithUrgent, window));
+    }
+
+    /** How many firms wait for each kind of credit. */
+    public void setWaitingFirms(int withOrders, int withUrgent) {
+        firmsWithOrders = withOrders;
+        firmsWithUrgent = withUrgent;
     }
 
     void onReleased(long orders, long urgent) {
