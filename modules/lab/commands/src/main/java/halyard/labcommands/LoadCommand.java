@@ -159,6 +159,7 @@ public final class LoadCommand implements Callable<Integer> {
         if (flow.file != null) {
             sources = part.of(FlowFile.open(flow.file, scope, this::onMalformedRow)
                     .remarkingTo(spec.commandLine().getErr()::println));
+            settings.readAheadFor(flow.file);
         } else {
             Profile profile = flow.profile(scope, start);
             name = format(

@@ -134,9 +134,7 @@ final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
             chars = Arrays.copyOf(chars, 2 * (start + length));
         }
         int skipped = spaced && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
-        for (int i = skipped; i < length; i++) {
-            chars[start + i - skipped] = text[offset + i];
-        }
+        System.arraycopy(text, offset + skipped, chars, start, length - skipped);
         ends.addInt(start + length - skipped);
     }
 

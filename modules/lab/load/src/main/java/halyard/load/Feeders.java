@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Feeder} for each part of a flow, each with its own queue to every sending thread. */
 final class Feeders {
-    private static final int QUEUE_BYTES = 1 << 23;
+    private static final int LEAST_QUEUE_BYTES = 1 << 23;
 
     private final List<Feeder> feeders = new ArrayList<>();
     private final List<RingBuffer[]> queues = new ArrayList<>();
 
     Feeders(LoadSettings settings, List<FlowSource> parts, Seats seats, int threads) {
+        int bytes = Math.max(LEAST_QUEUE_BYTES, Integer.highestOneBit(settings.readAheadBytes / threads));
         for (FlowSource part : parts) {
-            RingBuffer[] own = Rings.create(threads, QUEUE_BYTES / Integer.highestOneBit(parts.size()));
+            RingBuffer[] own = Rings.create(threads, bytes / Integer.highestOneBit(parts.size()));
             queues.add(own);
             feeders.add(new Feeder(settings, part, seats, own));
         }

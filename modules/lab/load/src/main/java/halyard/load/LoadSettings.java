@@ -9,6 +9,8 @@ import halyard.orders.Site;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
 import halyard.venue.Venue;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +32,11 @@ public final class LoadSettings {
     private static final long FASTEST_FLOWS_BEAT_NS = 1_000_000;
     private static final long FASTEST_PEAK = 2_000_000;
 
+    private static final int MOST_READ_AHEAD_BYTES = 512 << 20;
+    private static final int READ_AHEAD_PARTS_OF_MEMORY = 8;
+    /** A gzipped row is smaller than a queued one. */
+    private static final int QUEUED_BYTES_FOR_A_FILES = 4;
+
     private static final int MAX_THREADS = 64;
     private static final int MAX_SESSIONS_PER_SITE = 5000;
     private static final Duration MAX_BEAT = Duration.ofMillis(10);
@@ -49,6 +56,7 @@ public final class LoadSettings {
     int sessionsPerSite;
     double skew;
     int graceMs;
+    int readAheadBytes;
     private long beatNs = USUAL_BEAT_NS;
     long patienceNs = TimeUnit.SECONDS.toNanos(20);
 
@@ -185,6 +193,14 @@ public final class LoadSettings {
     public LoadSettings beatFor(double peak) {
         double part = Math.max(0, Math.min(1, (peak - USUAL_PEAK) / (FASTEST_PEAK - USUAL_PEAK)));
         return beat(Duration.ofNanos(USUAL_BEAT_NS + Math.round(part * (FASTEST_FLOWS_BEAT_NS - USUAL_BEAT_NS))));
+    }
+
+    /** A storm's rows come faster than they can be parsed, so seconds of a file are read ahead. */
+    public LoadSettings readAheadFor(Path file) throws IOException {
+        long most = Math.min(MOST_READ_AHEAD_BYTES, Runtime.getRuntime().maxMemory() / READ_AHEAD_PARTS_OF_MEMORY);
+        readAheadBytes =
+                (int) (Files.isRegularFile(file) ? Math.min(most, QUEUED_BYTES_FOR_A_FILES * Files.size(file)) : most);
+        return this;
     }
 
     /** Sends a thread's due rows together this often, for a network that is short of packets. The wait counts as latency. */
