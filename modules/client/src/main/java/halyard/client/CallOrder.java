@@ -53,10 +53,6 @@ final class CallOrder {
         return !line.isEmpty();
     }
 
-    int leftBehind() {
-        return leftBehind;
-    }
-
     boolean hasLeftBehind() {
         return leftBehind > 0;
     }

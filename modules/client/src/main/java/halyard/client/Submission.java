@@ -79,6 +79,9 @@ final class Submission {
 
     /** Its lane counts its submissions by state, so only this may change one. */
     void become(State next) {
+        if (next == State.HELD || next == State.LEFT_BEHIND) {
+            lane.onAwaitsBarrier(this);
+        }
         count(-1);
         state = next;
         count(1);

@@ -113,19 +113,6 @@ final class SubmissionTable {
         return all;
     }
 
-    /** Likewise for those that await a lane's barrier. They are among the oldest, so the search ends early. */
-    List<Submission> awaitingBarrier(Lane lane) {
-        int count = lane.awaitingBarrier();
-        var found = new ArrayList<Submission>(count);
-        for (Submission open = oldest; open != null && found.size() < count; open = open.newer) {
-            if (open.lane.equals(lane)
-                    && (open.state == Submission.State.HELD || open.state == Submission.State.LEFT_BEHIND)) {
-                found.add(open);
-            }
-        }
-        return found;
-    }
-
     void close(Submission submission) {
         chains.remove(submission.slot);
         if (submission.older == null) {

@@ -123,8 +123,7 @@ final class Submissions {
 
     void onDisconnected() {
         for (Lane lane : lanes) {
-            lane.barrier.reset();
-            lane.ownAcks.onDisconnected();
+            lane.onDisconnected();
         }
         attempts.onDisconnected();
     }
@@ -166,7 +165,7 @@ final class Submissions {
         }
         lane.barrier.reset();
         lane.ownAcks.onBarrierPassed(programPosition);
-        for (Submission open : table.awaitingBarrier(lane)) {
+        for (Submission open : lane.takeAwaitingBarrier()) {
             if (open.state == State.HELD) {
                 outcomes.release(open);
             } else if (open.state == State.LEFT_BEHIND) {
