@@ -31,7 +31,6 @@ public final class Admission implements MatcherView.Answers {
     private final Room room;
     private final Pulse pulse;
     private final HeldAttempts held;
-    private final AnswersAhead ahead;
     private final Holders holders;
     private final HeldAttempts.Judge settleHeld = (attempt, nowNs) -> settleHeld(attempt);
     private final HeldAttempts.Judge settleOutOfTurn = this::settleOutOfTurn;
@@ -52,7 +51,6 @@ public final class Admission implements MatcherView.Answers {
         holders = sequencer.holders();
         firstIds = new FirstIds(ids, holders);
         held = new HeldAttempts(maxHeld);
-        ahead = new AnswersAhead(ids);
     }
 
     public boolean isOpen() {
@@ -92,7 +90,6 @@ public final class Admission implements MatcherView.Answers {
     public void onAnswer(long ticket, IdState own, IdState ref, long nowNs) {
         Attempt attempt = held.find(ticket);
         if (attempt != null) {
-            ahead.onAnswer(attempt);
             attempt.isAsked = false;
             held.lineUp(attempt);
             if (ref == IdState.PENDING) {
@@ -204,7 +201,6 @@ public final class Admission implements MatcherView.Answers {
             return;
         }
         Attempt copy = held.add(attempt, nowNs);
-        ahead.onHeld(copy);
         if (!copy.action.kind.isUrgent()) {
             copy.expiresNs = Math.min(copy.expiresNs, nowNs + MAX_ORDER_HOLD_NS);
         }

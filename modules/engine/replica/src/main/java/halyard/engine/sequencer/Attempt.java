@@ -57,9 +57,6 @@ public final class Attempt {
     // For HeldAttempts.
     long ticket;
     long heldNs;
-    /** Its place among all that have been held. */
-    long heldNumber;
-
     boolean isHeld;
     /** The matcher has been asked about its IDs, and has yet to answer. */
     boolean isAsked;

@@ -34,7 +34,6 @@ public final class KnownIds {
     private final LongArrayList markNumbers = new LongArrayList();
     private long firstUnmatched;
     private boolean hasMetRepeat;
-    private boolean hasMetOldRef;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
@@ -110,22 +109,7 @@ public final class KnownIds {
         while (!screenOwnIds(group, count, hashCount)) {
             Thread.onSpinWait();
         }
-        if (hasMetOldRef) {
-            warmScreenForRefs(group, count);
-        }
         hasMetRepeat = false;
-        hasMetOldRef = false;
-    }
-
-    /** Loads prepared attempts and their lines, after a wait. */
-    void warmAgain(Attempt[] group, int count) {
-        for (int i = 0; i < count; i++) {
-            Action action = group[i].action;
-            hashes[i] = group[i].ownHash;
-            hashes[count + i] = group[i].refHash;
-            loaded += group[i].ticket + action.quantity + action.clientId.word(0) + action.refId.word(0);
-        }
-        loaded += latest.warmLines(hashes, 2 * count);
     }
 
     IdState ofOwnId(Attempt attempt) {
@@ -155,9 +139,8 @@ public final class KnownIds {
         if (state != IdState.ABSENT) {
             return state;
         }
-        if (attempt.refInHistory == IdState.PENDING) {
-            hasMetOldRef = true;
-            attempt.refInHistory = historyLacks(cancel, cancel.refId) ? IdState.ABSENT : IdState.PENDING;
+        if (attempt.refInHistory == IdState.PENDING && historyLacks(cancel, cancel.refId)) {
+            attempt.refInHistory = IdState.ABSENT;
         }
         return attempt.refInHistory;
     }
@@ -247,21 +230,6 @@ public final class KnownIds {
         }
         long hash = screen.hash(scope.account, scope.instrument, id);
         return !screen.mayHold(hash, scope.account, scope.instrument, id, withRecent) && history.isCurrent(screen);
-    }
-
-    /** For {@link #historyLacks}, amid a storm of cancels of older orders. */
-    private void warmScreenForRefs(Attempt[] group, int count) {
-        IdScreen screen = history.screen();
-        int cancels = 0;
-        for (int i = 0; i < count; i++) {
-            Action action = group[i].action;
-            if (action.kind == ActionKind.CANCEL) {
-                screenHashes[cancels] = screen.hash(action.account, action.instrument, action.refId);
-                screenAccounts[cancels++] = action.account;
-            }
-        }
-        boolean withRecent = numberBefore(screen.recentFrom()) < latest.oldest();
-        loaded += screen.warm(screenHashes, screenAccounts, cancels, withRecent);
     }
 
     /** Returns false if the screen changed meanwhile. The history's recent part is skipped while all of it is here. */
