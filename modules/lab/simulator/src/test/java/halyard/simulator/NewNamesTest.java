@@ -12,6 +12,7 @@ import halyard.orders.Site;
 import halyard.venue.Service;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,8 @@ final class NewNamesTest extends PlainScenario {
         }
 
         String retry() {
-            return way == Way.FIX ? "=OVERLOAD|" : "\"cause\":\"overload\"";
+            boolean isResubmission = Set.of("/v1/orders/cancel", "/v1/quotes", "new", "mass_quote").contains(target);
+            return way == Way.FIX ? "=OVERLOAD|" : isResubmission ? "\"unknown\"" : "\"cause\":\"overload\"";
         }
     }
 

@@ -92,7 +92,7 @@ final class UnheardSymbolTest extends FixScenario {
             Operator.changeRules(venue, venue.primaryOf(0).orElseThrow(), List.of(listing), answers::add);
             world.runUntil(() -> !answers.isEmpty(), 25 * SimulatedVenue.MS);
 
-            assertThat(replace(id, named, "NEW", "4")).containsIgnoringCase("overload");
+            assertThat(replace(id, named, "NEW", "4")).contains(isFix ? "OVERLOAD" : "\"unknown\"");
         }
 
         String replace(String id, String named, String symbol, String price) {

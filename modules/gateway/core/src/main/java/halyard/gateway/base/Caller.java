@@ -101,6 +101,15 @@ public abstract class Caller {
         reject(request, cause, RetryAdvice.pauseMs(cause, rateWaitMs), trySite);
     }
 
+    /** For a request that no shard has seen. To a resubmission, OVERLOAD would say that its ID has no outcome. */
+    public void turnAway(long request, boolean resubmission, RejectCause cause) {
+        if (resubmission && cause == RejectCause.OVERLOAD) {
+            unknown(request);
+        } else {
+            reject(request, cause, null);
+        }
+    }
+
     public void invalid(long request, String reason) {
         if (isOpen()) {
             client.onInvalid(request, reason);

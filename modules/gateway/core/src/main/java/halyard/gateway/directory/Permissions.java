@@ -33,9 +33,9 @@ public final class Permissions {
         loginNumber = directory.logins.number();
     }
 
-    public boolean admitAction(long request, Action action, Deadline deadline) {
-        if (!admitAccount(request, action.account, deadline)
-                || !admitInstrument(request, action.instrument, deadline)) {
+    public boolean admitAction(long request, Action action, boolean resubmission, Deadline deadline) {
+        if (!admitAccount(request, action.account, resubmission, deadline)
+                || !admitInstrument(request, action.instrument, resubmission, deadline)) {
             return false;
         }
         // Its mass cancels go by its own copy, so they would miss an order on an account that the copy lacks.
@@ -63,28 +63,36 @@ public final class Permissions {
     }
 
     public boolean admitAccount(long request, int account, Deadline deadline) {
+        return admitAccount(request, account, false, deadline);
+    }
+
+    private boolean admitAccount(long request, int account, boolean resubmission, Deadline deadline) {
         boolean isOwn = firm.owns(account);
         if (!isOwn) {
-            refuse(request, names.ofAccount(firm.id(), account), NOT_OWNED, deadline);
+            refuse(request, names.ofAccount(firm.id(), account), NOT_OWNED, resubmission, deadline);
         }
         return isOwn;
     }
 
     public boolean admitInstrument(long request, int instrument, Deadline deadline) {
+        return admitInstrument(request, instrument, false, deadline);
+    }
+
+    private boolean admitInstrument(long request, int instrument, boolean resubmission, Deadline deadline) {
         boolean isListed = directory.instruments.has(instrument);
         if (!isListed) {
-            refuse(request, names.ofInstruments(instrument), NOT_LISTED, deadline);
+            refuse(request, names.ofInstruments(instrument), NOT_LISTED, resubmission, deadline);
         }
         return isListed;
     }
 
-    /** Answers a request with an invalid if the name is denied, and otherwise with a reject. */
-    public void refuse(long request, UnknownName name, String denial, Deadline deadline) {
+    /** Answers a request with an invalid if the name is denied, and otherwise {@linkplain Caller#turnAway turns it away}. */
+    public void refuse(long request, UnknownName name, String denial, boolean resubmission, Deadline deadline) {
         check(
                 name,
                 deadline.answerByNs(),
                 () -> caller.invalid(request, denial),
-                cause -> caller.reject(request, cause, null));
+                cause -> caller.turnAway(request, resubmission, cause));
     }
 
     /** See {@link UnknownName#check}. The listeners hear nothing once the session has ended. */

@@ -341,7 +341,7 @@ public final class Session extends Sender implements OwnRequests {
             copy.set(action);
             Deadline kept = deadline.copy();
             hold(request, resubmission, () -> submitAny(request, copy, resubmission, kept, naming));
-        } else if (permissions.admitAction(request, action, deadline)) {
+        } else if (permissions.admitAction(request, action, resubmission, deadline)) {
             tenure.onUse();
             sign(action).submit(this, request, action, resubmission, deadline, naming);
         }
@@ -375,10 +375,8 @@ public final class Session extends Sender implements OwnRequests {
 
     private void hold(long request, boolean resubmission, Runnable send) {
         boolean isHeld = claim != null ? claim.hold(request, send) : start.keep(send);
-        if (!isHeld && resubmission) {
-            unknown(request);
-        } else if (!isHeld) {
-            reject(request, RejectCause.OVERLOAD, null);
+        if (!isHeld) {
+            turnAway(request, resubmission, RejectCause.OVERLOAD);
         }
     }
 

@@ -84,7 +84,7 @@ final class MassQuotes {
             recent.remove();
         }
         if (recent.size() >= (request.type == MsgType.MASS_QUOTE ? MAX_UNANSWERED / 2 : MAX_UNANSWERED)) {
-            risk.refusals().retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
+            risk.refusals().turnAway(request, RejectCause.OVERLOAD);
         } else {
             recent.add(request);
             requests.add(request, context.core().awakeNs());
@@ -179,7 +179,11 @@ final class MassQuotes {
             for (QuoteEntry entry : entries) {
                 if (entry.unknownSymbol != null) {
                     session.permissions.refuse(
-                            numberOf(entry), entry.unknownSymbol, Permissions.NOT_LISTED, request.deadline);
+                            numberOf(entry),
+                            entry.unknownSymbol,
+                            Permissions.NOT_LISTED,
+                            request.resubmission,
+                            request.deadline);
                 } else if (!entry.isAnswered()) {
                     submit(entry);
                 }

@@ -111,20 +111,31 @@ public final class Refusals {
     Consumer<RejectCause> prepareRetry(Message message, long number, String why) {
         char type = MsgType.of(message);
         String id = idOf(message);
+        boolean resubmission = RequestReader.isResubmission(message);
         return cause -> {
             Draft out = business(number, type, NOT_AVAILABLE).put(Tag.BUSINESS_REJECT_REF_ID, id);
-            putReject(out, number, type, cause, RETRY_AFTER_MS, why);
+            if (resubmission && passesForLookup(type, cause)) {
+                putDoubt(out, RETRY_AFTER_MS);
+            } else {
+                putReject(out, number, type, cause, RETRY_AFTER_MS, why);
+            }
             sender.send();
         };
     }
 
-    /** For a request that the core has not seen. If it is a resubmission, blaming load would say that its ID has no outcome. */
+    /** For a request that the core has not seen. */
     void turnAway(Request request, RejectCause cause) {
-        if (request.resubmission && request.isAction() && cause == RejectCause.OVERLOAD) {
+        if (request.resubmission && passesForLookup(request.type, cause)) {
             inDoubt(request);
         } else {
             retry(request, cause, RETRY_AFTER_MS, null);
         }
+    }
+
+    /** To a resubmission, blaming load would say that its ID has no outcome. */
+    private static boolean passesForLookup(char type, RejectCause cause) {
+        return cause == RejectCause.OVERLOAD
+                && (type == MsgType.NEW_ORDER || Echo.amends(type) || MsgType.isOfQuotes(type));
     }
 
     void retry(Request request, RejectCause cause, int afterMs, @Nullable Site trySite) {

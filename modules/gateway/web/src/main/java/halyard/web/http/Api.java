@@ -308,7 +308,8 @@ public final class Api {
         Login login = authenticate(exchange);
         if (login != null && !exchange.peer().admit(login)) {
             exchange.endsConnection = true;
-            exchange.turnAway(isResubmission(Objects.requireNonNull(exchange.asked), body), LIMIT_RETRY_MS);
+            exchange.turnAway(
+                    isResubmission(Objects.requireNonNull(exchange.asked), body), RejectCause.OVERLOAD, LIMIT_RETRY_MS);
             return false;
         }
         return login != null;

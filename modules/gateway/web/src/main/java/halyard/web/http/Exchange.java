@@ -152,16 +152,8 @@ final class Exchange implements Reply {
                 Reports.reject(RejectCause.UNREACHABLE, retryAfterMs, null).text("reason", reason));
     }
 
-    /** For want of room here. To a resubmission, a reject would pass for the primary's word that its ID has no outcome. */
-    void turnAway(boolean isResubmission, int retryAfterMs) {
-        if (isResubmission) {
-            unknown();
-        } else {
-            reject(RejectCause.OVERLOAD, retryAfterMs, null);
-        }
-    }
-
-    void unknown() {
+    @Override
+    public void unknown() {
         respondRetryable(HttpResponseStatus.GATEWAY_TIMEOUT, 0, Reports.unknown());
     }
 

@@ -107,7 +107,7 @@ final class FillPage extends QuietClient {
         int limit = (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT);
         FillCursor[] given = FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount);
         if (scope.account() != 0) {
-            Requests.requireOwn(request.login().firm(), scope.account(), core);
+            Requests.requireOwn(request.login().firm(), scope.account(), false, core);
         }
         StartSearch.find(
                 request,

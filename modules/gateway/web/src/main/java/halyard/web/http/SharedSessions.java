@@ -5,6 +5,7 @@ import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Login;
 import halyard.gateway.session.GatewayCore;
+import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2IntCounterMap;
@@ -46,7 +47,7 @@ final class SharedSessions {
         SharedSession session = byKey.get(key);
         if (session == null && isCounted(key)) {
             if (core.isFullFor(login) || countByFirm.get(firm) >= MAX_PER_FIRM) {
-                exchange.turnAway(isResubmission, FULL_RETRY_MS);
+                exchange.turnAway(isResubmission, RejectCause.OVERLOAD, FULL_RETRY_MS);
                 return;
             }
             countByFirm.incrementAndGet(firm);

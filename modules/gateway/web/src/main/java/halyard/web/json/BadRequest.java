@@ -15,13 +15,16 @@ public final class BadRequest extends RuntimeException {
     /** If it has one, the reason holds only once that is denied. */
     private final transient @Nullable UnknownName name;
 
+    private final boolean isOfResubmission;
+
     public BadRequest(String reason) {
-        this(reason, null);
+        this(reason, null, false);
     }
 
-    BadRequest(String reason, @Nullable UnknownName name) {
+    BadRequest(String reason, @Nullable UnknownName name, boolean isOfResubmission) {
         super(reason, null, false, false);
         this.name = name;
+        this.isOfResubmission = isOfResubmission;
     }
 
     /** The answer may come after this call. */
@@ -43,7 +46,7 @@ public final class BadRequest extends RuntimeException {
                     },
                     cause -> {
                         onNotDenied.run();
-                        reply.reject(cause, RETRY_MS, null);
+                        reply.turnAway(isOfResubmission, cause, RETRY_MS);
                     });
         }
     }
@@ -53,7 +56,7 @@ public final class BadRequest extends RuntimeException {
         if (name == null) {
             session.invalid(request, reason());
         } else {
-            session.permissions.refuse(request, name, reason(), deadline);
+            session.permissions.refuse(request, name, reason(), isOfResubmission, deadline);
         }
     }
 

@@ -21,4 +21,17 @@ public interface Reply {
     void reject(RejectCause cause, int retryAfterMs, @Nullable Site trySite);
 
     void invalid(String reason);
+
+    default void unknown() {
+        answer(Reports.unknown());
+    }
+
+    /** For a request that no shard has seen. To a resubmission, OVERLOAD would say that its ID has no outcome. */
+    default void turnAway(boolean isResubmission, RejectCause cause, int retryAfterMs) {
+        if (isResubmission && cause == RejectCause.OVERLOAD) {
+            unknown();
+        } else {
+            reject(cause, retryAfterMs, null);
+        }
+    }
 }

@@ -35,7 +35,8 @@ public final class Requests {
     private Requests() {}
 
     public static Attempt attempt(ActionKind kind, Fields fields, GatewayCore core) {
-        OrderName name = orderName(fields, core);
+        boolean resubmission = isResubmission(fields);
+        OrderName name = orderName(fields, resubmission, core);
         Action action = withoutTerms(kind, name, fields);
         if (kind == ActionKind.NEW) {
             action.side = fields.choice(Field.SIDE, Side.class);
@@ -52,7 +53,7 @@ public final class Requests {
         if (action.hasQuantity()) {
             action.quantity = fields.steps(Field.QUANTITY, name.instrument.lot(), 1, Action.MAX_QUANTITY);
         }
-        return new Attempt(action, name.instrument, isResubmission(fields));
+        return new Attempt(action, name.instrument, resubmission);
     }
 
     /** A client that doesn't say may well be sending an ID again, and is then owed its first outcome. */
@@ -126,8 +127,12 @@ public final class Requests {
     }
 
     public static OrderName orderName(Fields fields, GatewayCore core) {
+        return orderName(fields, false, core);
+    }
+
+    private static OrderName orderName(Fields fields, boolean resubmission, GatewayCore core) {
         int account = readAccount(fields);
-        Instrument instrument = instrument(fields.text(Field.INSTRUMENT), core);
+        Instrument instrument = instrument(fields.text(Field.INSTRUMENT), resubmission, core);
         return new OrderName(account, instrument, readId(fields, Field.CLIENT_ID, new ClientId()));
     }
 
@@ -173,16 +178,21 @@ public final class Requests {
     }
 
     public static Instrument instrument(String symbol, GatewayCore core) {
+        return instrument(symbol, false, core);
+    }
+
+    public static Instrument instrument(String symbol, boolean resubmission, GatewayCore core) {
         Instrument instrument = core.instruments().bySymbol(symbol);
         if (instrument == null) {
-            throw new BadRequest("there is no instrument " + BadRequest.quote(symbol), core.names.ofSymbol(symbol));
+            throw new BadRequest(
+                    "there is no instrument " + BadRequest.quote(symbol), core.names.ofSymbol(symbol), resubmission);
         }
         return instrument;
     }
 
-    public static void requireOwn(Firm firm, int account, GatewayCore core) {
+    public static void requireOwn(Firm firm, int account, boolean resubmission, GatewayCore core) {
         if (!firm.owns(account)) {
-            throw new BadRequest(Permissions.NOT_OWNED, core.names.ofAccount(firm.id(), account));
+            throw new BadRequest(Permissions.NOT_OWNED, core.names.ofAccount(firm.id(), account), resubmission);
         }
     }
 

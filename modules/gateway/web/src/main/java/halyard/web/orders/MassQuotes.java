@@ -121,14 +121,14 @@ public final class MassQuotes {
         if (problem != null) {
             throw new BadRequest(problem);
         }
-        Requests.requireOwn(session.login.firm(), account, core);
+        Requests.requireOwn(session.login.firm(), account, resubmission, core);
         call.unanswered = quotes.size();
         for (int i = 0; i < quotes.size(); i++) {
             Entry entry = call.entries.get(i);
             long number = nextNumber--;
             sent.put(number, entry);
             try {
-                entry.instrument = Requests.instrument(entry.symbol, core);
+                entry.instrument = Requests.instrument(entry.symbol, resubmission, core);
                 Action quote = Requests.quote(quotes.get(i), entry.instrument);
                 quote.account = account;
                 quote.clientId.set(id);
