@@ -87,7 +87,7 @@ A chain is ambiguous if one of its amendments has no ack, and the venue can't be
 So is a chain that began with the ID of another session's action, a sharer's or a cancel, if your gateway had yet to hear of that when you named it, or a later connection has taken your session over.
 So is one whose order was sent again on this connection after you had named it, if its first attempt was on an earlier connection, had a symbol or account that the gateway had yet to hear of, or lay behind more than 1,024 other orders with no ack.
 If a connection logged on while shard 0 was away, so is a chain that began with an ID which its gateway had yet to hear of then. That needs a gateway that was cut off from your order's shard too, or an earlier connection that was still sending.
-If you give your own `attempt_tag`, so is one that began with a `new` that has no ack yet, and 256 others behind it. So is one whose order has three or more unanswered attempts with different tags, if neither the oldest nor the latest is the one that is sequenced. Before feature level 9, only the latest counts.
+If you give your own `attempt_tag`, so is one that began with a `new` that has no ack yet, and 256 others behind it. So is one whose order has over eight unanswered attempts with different tags, unless the latest or one of the seven oldest is sequenced. Before feature level 9, only the latest counts.
 
 ## Inner limits
 

@@ -17,6 +17,7 @@
 | Cover holders' and sharers' untied orders apart. | The second case. It also takes another bit in each order. |
 | Let the carrier work out a position from its own streams. | It can't tell how long the request was on its way. |
 
-**Cost.** Such a request grows by 2 to 7 bytes for each shard, on every shard. With 4 shards that is about 100 bytes in all, but it grows with the square: up to 450 KB with 256. No order pays.
+**Cost.** Such a request grows by about 6 bytes for each shard, on every shard. That is the square of the shards, so it names only the first 24, and on any later one the bug remains. No order pays.
+The first build had no bound, and gave the entry an order's room in a batch and a block. With over a dozen shards that could have stopped a replica.
 
-**Test.** `CarriedGuardTest`. `CarriedGuardSearchTest` plays random stories in which the gateway dies, or in which the request comes both ways.
+**Test.** `CarriedGuardTest`. `CarriedGuardSearchTest` plays random stories in which the gateway dies, or in which the request comes both ways. `ShardReplicaTest` sends the longest requests.

@@ -6,8 +6,8 @@
 
 **Cause.** The cancel vouched for its root by the tag of the latest attempt, and the journal had the first.
 
-**Fix.** It also gives the tag of the connection's oldest unanswered attempt. That one alone would fail when it is lost in a takeover and the resend is sequenced.
+**Fix.** It also gives the tags of the connection's other unanswered attempts, up to seven. The oldest alone was tried first, and failed when that one ran out and a third attempt followed the second.
 
-**Cost.** Four more bytes in such a request, sent only at feature level 9. Looking for the attempt takes the session's unanswered ones off the gateway's plain path. That has not been timed, and happens only if a client with its own tags names an unacked amendment of an unacked order. If the attempt that is sequenced lies between those two, the chain is [still ambiguous](../firms-manual.md#ambiguous-chains). One tag for all attempts avoids that.
+**Cost.** Four more bytes in such a request for each of them, sent only at feature level 9. Looking for them takes the session's unanswered ones off the gateway's plain path. That has not been timed, and happens only if a client with its own tags names an unacked amendment of an unacked order. With over eight unanswered attempts, the chain may [still be ambiguous](../firms-manual.md#ambiguous-chains). One tag for all attempts avoids that.
 
-**Test.** `ChainStoriesTest.withOwnTagsAndNoAckBeforeTheCancel`.
+**Test.** `ChainStoriesTest.withOwnTagsAndNoAckBeforeTheCancel` and `withOwnTagsAndAnyOfThreeAttemptsSequenced`.

@@ -8,6 +8,7 @@ import halyard.orders.CancelCause;
 import halyard.orders.Control;
 import halyard.orders.Cut;
 import halyard.orders.Fill;
+import halyard.orders.GuardDecision;
 import halyard.orders.MarketControl;
 import halyard.orders.Result;
 import halyard.orders.StepKind;
@@ -191,7 +192,7 @@ public final class EventWriter {
 
     /** Returns where the event starts in its block. */
     public int control(Control control) {
-        makeRoom(0);
+        makeRoom(control instanceof GuardDecision ? GuardDecision.MAX_ENCODED_LENGTH : 0);
         int start = out.offset();
         control.write(out);
         endGroupIfDone();

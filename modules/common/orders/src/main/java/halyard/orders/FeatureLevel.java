@@ -94,7 +94,7 @@ public final class FeatureLevel {
     /** A request for cancel-on-disconnect covers only the orders that it has seen, and each order says whether it is tied to one. */
     public static final int SEEN_GUARDS = 9;
 
-    /** A request may give two of its client's tags for the order that began its chain. */
+    /** A request may give several of its client's tags for the order that began its chain. */
     public static final int PENDING_ROOT_TAGS = 9;
 
     /** An excerpt may leave out fills from the middle of a step. */

@@ -25,6 +25,8 @@ public record GuardDecision(
     /** Of a request that a gateway has carried from another shard. */
     public static final long NO_CORE = 0;
 
+    public static final int MAX_ENCODED_LENGTH = 48 + 15 * GuardOrigin.MAX_SHARDS;
+
     private static final int CURRENT = 1;
     private static final int PRESENT = 2;
     private static final int OF_LEVEL_8 = 4;

@@ -10,7 +10,18 @@ import java.util.List;
  * @param asked by shard, what its gateway knew then. It is empty if there is nothing to carry.
  */
 public record GuardOrigin(int count, boolean hasSharer, List<EraPosition> asked) {
+    /** So that an entry is bounded. On any later shard, a carried request has seen nothing. */
+    public static final int MAX_SHARDS = 24;
+
     public static final GuardOrigin OF_SHARER = new GuardOrigin(0, true, List.of());
+
+    public GuardOrigin {
+        asked = List.copyOf(asked.subList(0, Math.min(asked.size(), MAX_SHARDS)));
+    }
+
+    public EraPosition askedOn(int shard) {
+        return shard < asked.size() ? asked.get(shard) : EraPosition.START;
+    }
 
     /** For a request that is not to be carried on. */
     public GuardOrigin withoutPositions() {

@@ -39,8 +39,7 @@ public record GuardRequest(
         RAISED
     }
 
-    /** They fit a frame, each with the positions of the most shards. */
-    public static final int MAX_IN_A_MESSAGE = 256;
+    public static final int MAX_IN_A_MESSAGE = 1024;
 
     /** In an answer, in place of a period. */
     public static final int NOT_JUDGED = -1;

@@ -4,12 +4,17 @@ import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.EncodedLists;
 import halyard.orders.MalformedDataException;
+import java.util.List;
 
 /** How a text client named an order. {@link NamingRule} says which order that is. Mutable and reused. */
 public final class Naming {
+    public static final int MAX_PENDING_ROOT_TAGS = 7;
+
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = 72 + 3 * ClientId.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH =
+            69 + MAX_PENDING_ROOT_TAGS * Integer.BYTES + 3 * ClientId.MAX_ENCODED_LENGTH;
 
     private static final int IS_FIRST_ID = 1;
     private static final int HAS_ROOT = 2;
@@ -17,7 +22,7 @@ public final class Naming {
     private static final int ROOT_IS_REUSED = 8;
     private static final int HAS_CHECKED = 16;
     private static final int CHECKED_NO_ORDER = 32;
-    private static final int HAS_PENDING_ROOT_TAG = 64;
+    private static final int HAS_PENDING_ROOT_TAGS = 64;
 
     public final ClientId reference = new ClientId();
     /** A report has shown the reference to be an order's first ID. */
@@ -51,8 +56,8 @@ public final class Naming {
     public int referenceClientTag;
     /** The same for the root, before it was named. */
     public int rootClientTag;
-    /** Of an older attempt at the root's order that had no answer. Either may be the one in the journal. */
-    public int pendingRootTag;
+    /** Of older attempts at the root's order that had no answer. Any of them may be the one in the journal. */
+    public List<Integer> pendingRootTags = List.of();
 
     /** The first ID of the order that the gateway checked a replace's terms against, or empty. */
     public final ClientId checked = new ClientId();
@@ -105,7 +110,7 @@ public final class Naming {
         readPosition = other.readPosition;
         referenceClientTag = other.referenceClientTag;
         rootClientTag = other.rootClientTag;
-        pendingRootTag = other.pendingRootTag;
+        pendingRootTags = other.pendingRootTags;
         checked.set(other.checked);
         checkedNoOrder = other.checkedNoOrder;
     }
@@ -117,7 +122,7 @@ public final class Naming {
                 | (rootIsReused ? ROOT_IS_REUSED : 0)
                 | (checked.isEmpty() ? 0 : HAS_CHECKED)
                 | (checkedNoOrder ? CHECKED_NO_ORDER : 0)
-                | (pendingRootTag != Action.NO_ATTEMPT ? HAS_PENDING_ROOT_TAG : 0));
+                | (pendingRootTags.isEmpty() ? 0 : HAS_PENDING_ROOT_TAGS));
         reference.write(out);
         if (hasRoot()) {
             root.write(out);
@@ -135,8 +140,8 @@ public final class Naming {
         if (!checked.isEmpty()) {
             checked.write(out);
         }
-        if (pendingRootTag != Action.NO_ATTEMPT) {
-            out.writeWord(pendingRootTag, Integer.BYTES);
+        if (!pendingRootTags.isEmpty()) {
+            EncodedLists.writeCounted(pendingRootTags, (tag, to) -> to.writeWord(tag, Integer.BYTES), out);
         }
     }
 
@@ -167,7 +172,12 @@ public final class Naming {
         if ((flags & HAS_CHECKED) != 0) {
             checked.read(in);
         }
-        pendingRootTag = (flags & HAS_PENDING_ROOT_TAG) != 0 ? (int) in.readWord(Integer.BYTES) : Action.NO_ATTEMPT;
+        pendingRootTags = (flags & HAS_PENDING_ROOT_TAGS) == 0
+                ? List.of()
+                : EncodedLists.readCounted(in, from -> (int) from.readWord(Integer.BYTES));
+        if (pendingRootTags.size() > MAX_PENDING_ROOT_TAGS) {
+            throw new MalformedDataException("a naming has too many tags");
+        }
     }
 
     private int countOf(int tag) {

@@ -71,12 +71,12 @@ public final class NamingRule {
         return naming.rootIsFirstId
                 || wasJournaledBefore(rooted, naming, journal)
                 || wasSentBefore(rooted, naming.rootTag, naming, journal)
-                || (!naming.rootIsReused && wasReadBeforeWithEitherTag(rooted, naming, journal));
+                || (!naming.rootIsReused && wasReadBeforeWithAnyTag(rooted, naming, journal));
     }
 
-    private static boolean wasReadBeforeWithEitherTag(Meaning root, Naming naming, Journal journal) {
+    private static boolean wasReadBeforeWithAnyTag(Meaning root, Naming naming, Journal journal) {
         return wasReadBefore(root, naming.rootClientTag, naming, journal)
-                || wasReadBefore(root, naming.pendingRootTag, naming, journal);
+                || naming.pendingRootTags.stream().anyMatch(tag -> wasReadBefore(root, tag, naming, journal));
     }
 
     /** The amendment that named the root would have reached this very order. A passed connection's may predate its successor's. */

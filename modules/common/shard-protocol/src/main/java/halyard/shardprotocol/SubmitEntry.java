@@ -36,8 +36,8 @@ public final class SubmitEntry {
     /** It came by no connection of its session, whose cancel-on-disconnect therefore stays as it is. */
     public boolean keepsGuard;
     /**
-     * Only of a new order whose connection lacks the option, and has had none acked on this shard: the position that its
-     * gateway knew at its logon. See {@link Action#releases}. A release before 0.6.0 can't read it.
+     * Only of a new order whose connection lacks the option, and has had none acked on this shard: its
+     * {@linkplain #placeOfLogon logon's place}. See {@link Action#releases}. A release before 0.6.0 can't read it.
      */
     public long firstOrderSeen = NOT_FIRST;
     /** It is refused if a mass cancel that its session sent on this link is, from the last one that followed none. */
@@ -51,6 +51,19 @@ public final class SubmitEntry {
     public boolean mayBeRoot;
 
     private final Naming namingRead = new Naming();
+
+    /** The position that a gateway knew at a logon. It is not sure until the primary has been heard since. */
+    public static long placeOfLogon(long position, boolean isSure) {
+        return position << 1 | (isSure ? 0 : 1);
+    }
+
+    public static long positionOf(long place) {
+        return place >>> 1;
+    }
+
+    public static boolean isSure(long place) {
+        return (place & 1) == 0;
+    }
 
     public void write(ByteWriter out) {
         long life = Math.min(MAX_LIFE, Math.max(0, lifeNs) >> LIFE_SHIFT);

@@ -321,9 +321,12 @@ public final class ShardLink implements LinkHandler {
                 .putChanges(bytes, 0, bytes.length)
                 .limit());
         var seenAll = new EraPosition(0, Long.MAX_VALUE);
-        var request = new GuardRequest(
-                session, 1, 0, graceMs, seenAll, seenAll, true, GuardRequest.Reason.ASKED, GuardOrigin.OF_SHARER);
-        byte[] asked = EncodedLists.encode(List.of(request), GuardRequest::write);
+        askGuards(List.of(new GuardRequest(
+                session, 1, 0, graceMs, seenAll, seenAll, true, GuardRequest.Reason.ASKED, GuardOrigin.OF_SHARER)));
+    }
+
+    void askGuards(List<GuardRequest> requests) {
+        byte[] asked = EncodedLists.encode(requests, GuardRequest::write);
         send(frame -> new AskGuardsEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .core(1)

@@ -2,6 +2,8 @@ package halyard.engine;
 
 import static halyard.engine.TestShard.MS;
 import static halyard.engine.TestShard.order;
+import static halyard.orders.EraPosition.START;
+import static halyard.shardprotocol.GuardRequest.Reason.ASKED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +12,9 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.EraPosition;
 import halyard.orders.FeatureLevel;
+import halyard.orders.GuardOrigin;
 import halyard.orders.MassCancel;
 import halyard.orders.Outcome;
 import halyard.orders.SessionKey;
@@ -18,12 +22,15 @@ import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.replication.sbe.PeerHelloEncoder;
+import halyard.shardprotocol.GuardRequest;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.venue.Tuning;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -266,6 +273,29 @@ class ShardReplicaTest {
 
         assertThat(link.matched).contains("a");
         assertThat(shard.connect(shard.primary()).openOrders()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLongestRequestsForCancelOnDisconnectFitBatchesAndBlocks(boolean isTiny) {
+        var shard = new TestShard(world, disks, isTiny ? ReplicaSettings.tiny() : ReplicaSettings.of(Tuning.DEFAULT));
+        ShardLink link = shard.connect(shard.primary());
+        var far = new EraPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
+        ShardReplica primary = shard.replicas.get(shard.primary().ordinal());
+        link.arm(SessionKey.of(1, 1), 60_000);
+        var random = new SplittableRandom(1);
+
+        for (int round = 0; round < 200; round++) {
+            long before = primary.position();
+            link.askGuards(random.ints(30, 1, 40)
+                    .mapToObj(shards -> new GuardOrigin(1, false, Collections.nCopies(shards, far)))
+                    .map(origin ->
+                            new GuardRequest(SessionKey.of(1, 1), 1, 1, 60_000, START, START, true, ASKED, origin))
+                    .toList());
+            world.runFor(100 * MS);
+
+            assertThat(primary.position()).isGreaterThan(before);
+        }
     }
 
     private static List<Action> sells(int count) {

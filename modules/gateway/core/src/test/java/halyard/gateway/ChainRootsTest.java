@@ -14,6 +14,7 @@ import halyard.orders.Generation;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.shardprotocol.Naming;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -265,7 +266,7 @@ class ChainRootsTest {
                 () -> generation,
                 () -> LogonPositions.NONE,
                 instrument -> 0,
-                name -> Action.NO_ATTEMPT,
+                name -> List.of(),
                 instrument -> -instrument,
                 () -> isSharer,
                 budget,

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +98,29 @@ final class ChainStoriesTest extends FixScenario {
 
         assertThat(client.heard).contains("\"reject\"", "\"outcome\":\"rested\"");
         assertThat(openOrders()).as("after " + client.heard).isEmpty();
+    }
+
+    /** The first attempt runs out on its way to the primary, and the third is a repeat. */
+    @Test
+    void withOwnTagsAndAnyOfThreeAttemptsSequenced() {
+        TextCaller client = logOnByWebSocket();
+        run(500);
+        network.setDelay(Site.SOUTH.ordinal(), NORTH, 60 * SimulatedVenue.MS, 0);
+        Step order = Step.of("new a");
+
+        client.sendMessage(message(order, true) + ", 'deadline_ns': " + deadlineIn(40) + ", 'resubmission': false");
+        client.sendMessage(message(Step.of("replace b a"), true) + EXPIRED);
+        client.sendMessage(message(order, true));
+        client.sendMessage(message(order, true));
+        client.sendMessage(message(Step.of("cancel c b"), true));
+        run(1500);
+
+        assertThat(client.heard).contains("\"outcome\":\"rested\"");
+        assertThat(openOrders()).as("after " + client.heard).isEmpty();
+    }
+
+    private long deadlineIn(long ms) {
+        return venue.gateway(Site.SOUTH).loop().nanoTime() + ms * SimulatedVenue.MS;
     }
 
     private void playOverAWebSocket(String story, boolean hasOwnTags) {

@@ -41,7 +41,8 @@ final class NewNamesTest extends PlainScenario {
         }
 
         String retry() {
-            boolean isResubmission = Set.of("/v1/orders/cancel", "/v1/quotes", "new", "mass_quote").contains(target);
+            boolean isResubmission = Set.of("/v1/orders/cancel", "/v1/quotes", "new", "mass_quote")
+                    .contains(target);
             return way == Way.FIX ? "=OVERLOAD|" : isResubmission ? "\"unknown\"" : "\"cause\":\"overload\"";
         }
     }

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.util.List;
 import java.util.OptionalLong;
@@ -380,6 +381,58 @@ final class SeenGuardTest extends PlainScenario {
         run(6000);
 
         assertThat(cancelsHeardBy(watcher)).isEmpty();
+    }
+
+    /** Its first order follows its logon into the silence, as a closed sharer's might. It sends that again if it is rejected. */
+    @ParameterizedTest
+    @CsvSource({"true, 300", "true, 1000", "false, 200", "false, 1000"})
+    void evenIfItsFirstOrderIsReadInTheSilence(boolean isFrozen, int restOfSilenceMs) {
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient client = share(Site.NORTH);
+        if (isFrozen) {
+            venue.gateway(Site.WEST).loop().pause();
+        } else {
+            cutOffWest();
+        }
+        client.cancelOnDisconnect(5000);
+        order(client, "own");
+        client.close();
+        run(50);
+        var successor = new PlainClient(venue, Site.WEST, Site.COUNT + 5, 1, OptionalLong.of(0), true, each -> {
+            each.reachable = true;
+            each.buy("new");
+        });
+        run(restOfSilenceMs);
+        if (isFrozen) {
+            venue.gateway(Site.WEST).loop().resume();
+        }
+        network.heal();
+
+        run(2500);
+        if (!watcher.heard.contains("new RESTED")) {
+            successor.buy("new");
+        }
+        run(6000);
+
+        assertThat(watcher.heard).containsExactly("own RESTED", "new RESTED");
+    }
+
+    @Test
+    @KnownBug("successor-at-lagging-gateway-releases-nothing")
+    void orIfTheGatewayIsOnlyAMomentBehind() {
+        PlainClient client = share(Site.NORTH);
+        network.setDelay(NORTH, WEST, 80 * SimulatedVenue.MS, 0);
+        network.setDelay(Site.SOUTH.ordinal(), WEST, 80 * SimulatedVenue.MS, 0);
+        run(1000);
+        client.cancelOnDisconnect(3000);
+        order(client, "own");
+        client.close();
+
+        PlainClient successor = share(Site.WEST);
+        order(successor, "new");
+        run(6000);
+
+        assertThat(cancelsHeardBy(successor)).isEmpty();
     }
 
     @Test

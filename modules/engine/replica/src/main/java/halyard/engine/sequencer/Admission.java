@@ -161,6 +161,10 @@ public final class Admission implements MatcherView.Answers {
             attempt.reject(RejectCause.OVERLOAD);
             return true;
         }
+        if (sequencer.guardEffects().isUndecided(attempt)) {
+            attempt.reject(RejectCause.OVERLOAD);
+            return true;
+        }
         if (attempt.search != null && !attempt.search.resolution.hasFirstId()) {
             refuseForNaming(attempt, attempt.search.resolution);
             return true;

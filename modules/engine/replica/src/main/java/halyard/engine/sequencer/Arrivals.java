@@ -107,6 +107,7 @@ public final class Arrivals {
 
         attempt.generation = generationOf(attempt.action, generation);
         attempt.keepsGuard = false;
+        attempt.firstOrderSeen = SubmitEntry.NOT_FIRST;
         attempt.mayBeRoot = false;
         attempt.setNaming(null);
         if (!followsAnother) {

@@ -19,6 +19,14 @@ final class GuardEffects {
         this.holders = holders;
     }
 
+    /** Whether it may be a successor's, whose gateway had missed the guard. Its resend will show that. */
+    boolean isUndecided(Attempt attempt) {
+        return attempt.firstOrderSeen != SubmitEntry.NOT_FIRST
+                && !SubmitEntry.isSure(attempt.firstOrderSeen)
+                && attempt.standing == Holders.Standing.SHARER
+                && isOvertaken(attempt);
+    }
+
     /** Sets the action's own bits, and returns the entry that must go ahead of it, if any. */
     Setting.@Nullable Guard decide(Attempt attempt, int featureLevel) {
         Action action = attempt.action;
@@ -59,7 +67,7 @@ final class GuardEffects {
     private boolean isOvertaken(Attempt attempt) {
         int session = attempt.action.session;
         long confirmedAt = guards.has(session) ? guards.of(session).scope().confirmedAt() : 0;
-        return attempt.firstOrderSeen < confirmedAt
+        return SubmitEntry.positionOf(attempt.firstOrderSeen) < confirmedAt
                 && (attempt.standing == Holders.Standing.SHARER || holders.generationPositionOf(session) < confirmedAt);
     }
 }

@@ -47,16 +47,18 @@ final class GuardRequests {
                 && hasSeenLastDecision(request, core)
                 && (isOfHolder || !guards.isOtherPeriodInUse(session, request.graceMs()));
         if (request.reason() == GuardRequest.Reason.ASKED || changesGuard(request, isCurrent)) {
-            sequencer.append(new GuardDecision(
-                    session,
-                    request.graceMs(),
-                    request.generation(),
-                    keptOf(request.asked()),
-                    isCurrent,
-                    core,
-                    request.isPresent(),
-                    isOfLevel8,
-                    request.origin()));
+            sequencer.append(
+                    new GuardDecision(
+                            session,
+                            request.graceMs(),
+                            request.generation(),
+                            keptOf(request.asked()),
+                            isCurrent,
+                            core,
+                            request.isPresent(),
+                            isOfLevel8,
+                            request.origin()),
+                    GuardDecision.MAX_ENCODED_LENGTH);
         }
         answers.add(() -> replies.guardAnswer(request, guards.tiedGraceOf(session)), putOff);
     }

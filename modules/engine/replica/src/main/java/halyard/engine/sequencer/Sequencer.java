@@ -11,6 +11,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
 import halyard.orders.Era;
+import halyard.orders.GuardDecision;
 import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
@@ -259,7 +260,11 @@ public final class Sequencer {
     }
 
     boolean hasRoomForGuard() {
-        return hasRoom(true, PREAMBLE_ROOM + Action.MAX_ENCODED_LENGTH);
+        return hasRoom(true, PREAMBLE_ROOM + GuardDecision.MAX_ENCODED_LENGTH + Batch.HEADER_LENGTH);
+    }
+
+    GuardEffects guardEffects() {
+        return guardEffects;
     }
 
     /** For a connection that has not been passed. Needs {@link #hasRoomForGuard}. */

@@ -3,6 +3,7 @@ package halyard.gateway.orders;
 import halyard.gateway.base.CoreLimits;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -157,19 +158,22 @@ final class Attempts {
         return newest != null && newest.action.kind == ActionKind.NEW;
     }
 
-    /** The tag of the sender's oldest pending attempt at this very action, if it has one. */
-    int oldestTagAt(Action action, Sender sender) {
+    /** The tags of the sender's pending attempts at this very action, oldest first. */
+    List<Integer> tagsAt(Action action, Sender sender) {
         for (long at = ring.first(); (at = ring.nextOf(sender.key, at)) < ring.end(); ) {
             takeFromRing(at);
         }
         table.hashAll();
-        Attempt oldest = null;
+        var own = new ArrayList<Attempt>();
         for (Attempt at = table.firstHashedAt(action); at != null; at = table.nextAt(at, action)) {
-            if (at.owner().equals(sender) && (oldest == null || at.turn < oldest.turn)) {
-                oldest = at;
+            if (at.owner().equals(sender)) {
+                own.add(at);
             }
         }
-        return oldest == null ? Action.NO_ATTEMPT : oldest.action.attemptTag;
+        return own.stream()
+                .sorted(Comparator.comparingLong(at -> at.turn))
+                .map(at -> at.action.attemptTag)
+                .toList();
     }
 
     /** See {@link AttemptTable#hashAll}. */

@@ -139,7 +139,7 @@ public abstract class Sender extends Caller {
         Action action = attempt.action;
         boolean ties = action.wouldTie(isConnection, graceMs != 0);
         boolean mayBeFirst = (seenToOrder & bitOf(shard)) == 0 && !ties && action.entersAnOrder();
-        attempt.firstOrderSeen = mayBeFirst ? logonPositionOn(shard) : SubmitEntry.NOT_FIRST;
+        attempt.firstOrderSeen = mayBeFirst ? placeOfLogonOn(shard) : SubmitEntry.NOT_FIRST;
         boolean isFirst = attempt.firstOrderSeen != SubmitEntry.NOT_FIRST;
         boolean hasBits = (ties || isFirst) && known.featureLevel() >= FeatureLevel.SEEN_GUARDS;
         action.ties = hasBits && ties;
@@ -147,12 +147,14 @@ public abstract class Sender extends Caller {
     }
 
     /** A logon in a silence counts from its end, for an order that shows the client to have outlived that. */
-    private long logonPositionOn(int shard) {
+    private long placeOfLogonOn(int shard) {
         long known = firstOrdersSeen[shard];
+        if (known == SubmitEntry.NOT_FIRST) {
+            return known;
+        }
         Silence silence = logonSilences.get(shard);
-        return known != SubmitEntry.NOT_FIRST && silence.hasEndedBy(inputSinceNs)
-                ? Math.max(known, silence.position())
-                : known;
+        boolean isSure = silence.hasEndedBy(inputSinceNs);
+        return SubmitEntry.placeOfLogon(isSure ? Math.max(known, silence.position()) : known, isSure);
     }
 
     OnShard on(int shard) {

@@ -85,9 +85,9 @@ public final class ShardOrders {
         return dispatch.attempts.hasAnyOf(sender);
     }
 
-    /** The tag of the sender's oldest unanswered attempt with the action's session, scope and ID, if it has one. */
-    public int oldestTagAt(Action action, Sender sender) {
-        return dispatch.attempts.oldestTagAt(action, sender);
+    /** The tags of the sender's unanswered attempts with the action's session, scope and ID, oldest first. */
+    public List<Integer> tagsAt(Action action, Sender sender) {
+        return dispatch.attempts.tagsAt(action, sender);
     }
 
     /** Returns how long it can wait for its next turn. */

@@ -17,11 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,8 +108,8 @@ public final class ChainRoots {
     private final Supplier<LogonPositions> logonPositions;
     /** Of an instrument's shard. */
     private final IntToLongFunction knownPosition;
-    /** Of the connection's oldest unanswered attempt with an action's ID. */
-    private final ToIntFunction<Action> pendingTag;
+    /** Of the connection's unanswered attempts with an action's ID, oldest first. */
+    private final Function<Action, List<Integer>> pendingTags;
 
     /** The scope that an instrument's symbol had until the gateway heard of it. */
     private final IntUnaryOperator unheardScope;
@@ -143,7 +143,7 @@ public final class ChainRoots {
             LongSupplier generation,
             Supplier<LogonPositions> logonPositions,
             IntToLongFunction knownPosition,
-            ToIntFunction<Action> pendingTag,
+            Function<Action, List<Integer>> pendingTags,
             IntUnaryOperator unheardScope,
             BooleanSupplier sendsAsSharer,
             FairBudget budget,
@@ -152,7 +152,7 @@ public final class ChainRoots {
         this.generation = generation;
         this.logonPositions = logonPositions;
         this.knownPosition = knownPosition;
-        this.pendingTag = pendingTag;
+        this.pendingTags = pendingTags;
         this.unheardScope = unheardScope;
         this.sendsAsSharer = sendsAsSharer;
         this.budget = budget;
@@ -353,20 +353,24 @@ public final class ChainRoots {
                 naming.readPosition = knownPosition.applyAsLong(scope.instrument);
                 naming.referenceClientTag = via.clientTag;
                 naming.rootClientTag = root.followsAResend() ? root.uses.clientTagOfResend : root.clientTag;
-                int oldest = root.hasNoAck() ? pendingTagOf(scope, root.name.id) : Action.NO_ATTEMPT;
-                naming.pendingRootTag = oldest == naming.rootClientTag ? Action.NO_ATTEMPT : oldest;
+                naming.pendingRootTags =
+                        root.hasNoAck() ? otherTagsOf(scope, root.name.id, naming.rootClientTag) : List.of();
             }
         }
         return naming;
     }
 
-    private int pendingTagOf(Action scope, ClientId id) {
+    private List<Integer> otherTagsOf(Action scope, ClientId id, int latestTag) {
         var name = new Action();
         name.session = session;
         name.account = scope.account;
         name.instrument = scope.instrument;
         name.clientId.set(id);
-        return pendingTag.applyAsInt(name);
+        return pendingTags.apply(name).stream()
+                .filter(tag -> tag != latestTag)
+                .distinct()
+                .limit(Naming.MAX_PENDING_ROOT_TAGS)
+                .toList();
     }
 
     private @Nullable Link linkOfReference(Action action) {

@@ -49,7 +49,7 @@ final class GuardCarrier {
     void onDecision(int shard, GuardDecision request) {
         Spreading known = bySession.get(request.session());
         boolean isNews = known == null || BY_AGE.compare(known.request, request) < 0;
-        if (isNews && request.origin().asked().size() == shards.length) {
+        if (isNews && !request.origin().asked().isEmpty()) {
             known = new Spreading(request);
             known.lacking.set(0, shards.length);
             known.dueNs = clock.nowNs() + PATIENCE_NS;
@@ -92,7 +92,7 @@ final class GuardCarrier {
             if (shard.replicas.known.featureLevel() < FeatureLevel.SEEN_GUARDS) {
                 settle(shard.index, each);
             } else if (each.lacking.get(shard.index)) {
-                EraPosition seen = asked.origin().asked().get(shard.index);
+                EraPosition seen = asked.origin().askedOn(shard.index);
                 offers.add(new GuardRequest(
                         asked.session(),
                         GuardDebts.UNNUMBERED,

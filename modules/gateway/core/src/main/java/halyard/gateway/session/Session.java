@@ -107,7 +107,7 @@ public final class Session extends Sender implements OwnRequests {
                 tenure::generation,
                 tenure::logonPositions,
                 instrument -> core.shardOf(instrument).knownPosition(),
-                this::pendingTagOf,
+                this::pendingTagsOf,
                 core.directory().instruments::unheardIdOf,
                 () -> tenure.generation() == Generation.NONE && tenure.barTo(ActionKind.REPLACE) == null,
                 context.limits().chainLinks,
@@ -356,11 +356,11 @@ public final class Session extends Sender implements OwnRequests {
         return shard.orders;
     }
 
-    private int pendingTagOf(Action name) {
+    private List<Integer> pendingTagsOf(Action name) {
         Shard shard = core.shardOf(name.instrument);
         return shard.replicas.known.featureLevel() >= FeatureLevel.PENDING_ROOT_TAGS
-                ? shard.orders.oldestTagAt(name, this)
-                : Action.NO_ATTEMPT;
+                ? shard.orders.tagsAt(name, this)
+                : List.of();
     }
 
     private void tick() {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * logon came before an entry. All times are on the loop's clock.
  */
 public final class PrimarySilences {
-    /** A wait for the primary's next status. It {@linkplain #hasEndedBy ends} only if it turns out to be a long one. */
+    /** A wait for the primary's next status. */
     public static final class Silence {
         private long endedNs = Long.MAX_VALUE;
         private long position;
@@ -16,7 +16,7 @@ public final class PrimarySilences {
             return endedNs <= loopNs;
         }
 
-        /** Where the primary was just after it. */
+        /** Where the primary was just after it, if it was a long one, or else 0. */
         public long position() {
             return position;
         }
@@ -53,7 +53,10 @@ public final class PrimarySilences {
         if (nowNs < settledNs) {
             last.position = position;
         }
-        next = null;
+        if (next != null) {
+            next.endedNs = nowNs;
+            next = null;
+        }
         overdueNs = nowNs + timeoutNs * 3 / 2;
     }
 
