@@ -4,7 +4,7 @@ import static halyard.book.memory.Slab.NONE;
 
 import halyard.book.memory.Memory;
 import halyard.book.memory.Pages;
-import halyard.book.memory.RowChains;
+import halyard.book.memory.RowIndex;
 import halyard.book.memory.Slab;
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
@@ -21,14 +21,14 @@ final class QuotedBooks {
     private static final int WORDS = 3;
 
     private final Slab rows;
-    private final RowChains chains;
+    private final RowIndex index;
 
     /** By side, the key of the quote that left last, or 0. Its row waits, since a new quote nearly always takes its place at once. */
     private final long[] leaving = new long[2];
 
     QuotedBooks(long seed, Pages pages) {
         rows = new Slab(pages);
-        chains = new RowChains(rows, seed, pages);
+        index = new RowIndex(rows, seed, pages);
     }
 
     void add(long quote) {
@@ -39,7 +39,7 @@ final class QuotedBooks {
             return;
         }
         long headKey = pair(Order.account(quote), HEAD);
-        int found = find(headKey);
+        int found = index.first(headKey);
         int head = found != NONE ? found : create(headKey);
         int row = create(key);
         join(row, after(head));
@@ -58,9 +58,9 @@ final class QuotedBooks {
             dropLeaving(side);
         }
         var found = new IntArrayList();
-        int head = find(pair(account, HEAD));
+        int head = index.first(pair(account, HEAD));
         for (int row = after(head); row != head; row = after(row)) {
-            found.addInt((int) rows.get(row, RowChains.KEY) / 2);
+            found.addInt((int) rows.get(row, RowIndex.KEY) / 2);
         }
         int[] instruments = found.toIntArray();
         Arrays.sort(instruments);
@@ -71,7 +71,7 @@ final class QuotedBooks {
         if (leaving[side] == 0) {
             return;
         }
-        int row = find(leaving[side]);
+        int row = index.first(leaving[side]);
         leaving[side] = 0;
         int before = Memory.getHalf(rows.at(row), BEFORE_HALF);
         join(before, after(row));
@@ -83,28 +83,20 @@ final class QuotedBooks {
 
     private int create(long key) {
         int row = rows.allocate(WORDS);
-        rows.set(row, RowChains.KEY, key);
+        rows.set(row, RowIndex.KEY, key);
         join(row, row);
-        chains.add(row);
+        index.add(row);
         return row;
     }
 
     private void free(int row) {
-        chains.remove(row);
+        index.remove(row);
         rows.free(row, WORDS);
     }
 
     private void join(int earlier, int later) {
         Memory.setHalf(rows.at(earlier), AFTER_HALF, later);
         Memory.setHalf(rows.at(later), BEFORE_HALF, earlier);
-    }
-
-    private int find(long key) {
-        int row = chains.first(key);
-        while (row != NONE && rows.get(row, RowChains.KEY) != key) {
-            row = chains.next(row);
-        }
-        return row;
     }
 
     private int after(int row) {

@@ -5,7 +5,7 @@ import static halyard.book.memory.Slab.NONE;
 import halyard.book.memory.Hashing;
 import halyard.book.memory.Memory;
 import halyard.book.memory.Pages;
-import halyard.book.memory.RowChains;
+import halyard.book.memory.RowIndex;
 import halyard.book.memory.Slab;
 import halyard.book.records.FirmOrderCounts;
 import halyard.book.records.Order;
@@ -36,7 +36,7 @@ public final class Exposures {
     private static final int MAX_ROWS_BEFORE_LEVEL_7 = 1 << 22;
 
     /** The account and the instrument. In a free row it is 0. */
-    private static final int KEY = RowChains.KEY;
+    private static final int KEY = RowIndex.KEY;
 
     /** In a key, above every instrument: the row is that of a {@link MarketControl.Recount}, and no limit reads it. */
     private static final long ASIDE = 1 << 30;
@@ -58,7 +58,7 @@ public final class Exposures {
     private final FirmOrderCounts orderCounts;
     private final CountedFirms firms;
     private final Slab rows;
-    private final RowChains chains;
+    private final RowIndex index;
     private final Quota quota = new Quota(MAX_ROWS);
     private final WideSum sum = new WideSum();
 
@@ -66,10 +66,10 @@ public final class Exposures {
     private final BitSet summed = new BitSet();
 
     private final List<View> views = new ArrayList<>();
-    private final long[] prefetchedKeys = new long[RowChains.MAX_WARMED];
-    private final long[] queuedKeys = new long[RowChains.MAX_WARMED];
-    private final long[] queuedBought = new long[RowChains.MAX_WARMED];
-    private final int[] queuedFirms = new int[RowChains.MAX_WARMED];
+    private final long[] prefetchedKeys = new long[RowIndex.MAX_WARMED];
+    private final long[] queuedKeys = new long[RowIndex.MAX_WARMED];
+    private final long[] queuedBought = new long[RowIndex.MAX_WARMED];
+    private final int[] queuedFirms = new int[RowIndex.MAX_WARMED];
     private int queued;
     private boolean areAllSummed = true;
     private int generation;
@@ -80,7 +80,7 @@ public final class Exposures {
         this.orderCounts = orderCounts;
         this.firms = firms;
         rows = new Slab(pages);
-        chains = new RowChains(rows, seed, pages);
+        index = new RowIndex(rows, seed, pages);
     }
 
     public void countEveryFirmFrom(long position) {
@@ -147,7 +147,7 @@ public final class Exposures {
     private void post() {
         int count = queued;
         queued = 0;
-        chains.warm(queuedKeys, count);
+        index.warm(queuedKeys, count);
         for (int i = 0; i < count; i++) {
             addBought(queuedFirms[i], queuedKeys[i], queuedBought[i]);
         }
@@ -248,7 +248,7 @@ public final class Exposures {
         for (int i = 0; i < count; i++) {
             prefetchedKeys[i] = key(actions[i].account, actions[i].instrument);
         }
-        chains.warm(prefetchedKeys, count);
+        index.warm(prefetchedKeys, count);
     }
 
     public void endDay(long position) {
@@ -352,10 +352,9 @@ public final class Exposures {
     }
 
     private int find(int session, long key) {
-        int row = chains.first(key);
-        while (row != NONE
-                && (rows.get(row, KEY) != key || Memory.getHalf(rows.at(row), FIRM_HALF) != SessionKey.firm(session))) {
-            row = chains.next(row);
+        int row = index.first(key);
+        while (row != NONE && Memory.getHalf(rows.at(row), FIRM_HALF) != SessionKey.firm(session)) {
+            row = index.next(key);
         }
         return row;
     }
@@ -366,14 +365,14 @@ public final class Exposures {
         long at = rows.at(row);
         Memory.setHalf(at, FIRM_HALF, SessionKey.firm(session));
         Memory.set(at, KEY, key);
-        chains.add(row);
+        index.add(row);
         firms.countRows(SessionKey.firm(session), 1);
         quota.count(session, 1);
         return row;
     }
 
     private void remove(int row, long at) {
-        chains.remove(row);
+        index.remove(row);
         firms.countRows(Memory.getHalf(at, FIRM_HALF), -1);
         quota.count(sessionOf(at), -1);
         Memory.set(at, KEY, 0);
