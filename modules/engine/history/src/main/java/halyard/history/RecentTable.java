@@ -10,6 +10,8 @@ final class RecentTable {
     private static final int PLACE_BITS = 42;
     private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
 
+    private static final int LAST_IN_LINE = BitUtil.CACHE_LINE_LENGTH / Long.BYTES - 1;
+
     final int capacity;
     long start;
     long end;
@@ -50,7 +52,7 @@ final class RecentTable {
     void add(long hash, long place) {
         int slot = home(hash);
         while (entry(slot) != 0) {
-            slot = (slot + 1) & mask;
+            slot = after(slot, hash);
         }
         slots.putLong(slot * Long.BYTES, IdHasher.head(hash) << PLACE_BITS | (place - Place.base(start)));
         count++;
@@ -62,7 +64,7 @@ final class RecentTable {
     }
 
     int next(int slot, long hash) {
-        return scan((slot + 1) & mask, hash);
+        return scan(after(slot, hash), hash);
     }
 
     long place(int slot) {
@@ -70,7 +72,7 @@ final class RecentTable {
     }
 
     private int scan(int from, long hash) {
-        for (int slot = from; ; slot = (slot + 1) & mask) {
+        for (int slot = from; ; slot = after(slot, hash)) {
             long entry = entry(slot);
             if (entry == 0) {
                 return -1;
@@ -79,6 +81,13 @@ final class RecentTable {
                 return slot;
             }
         }
+    }
+
+    /** A search goes round its cache line before it takes the next, which {@link #warm} has not loaded. */
+    private int after(int slot, long hash) {
+        int inLine = (slot + 1) & LAST_IN_LINE;
+        int line = slot & ~LAST_IN_LINE;
+        return (inLine == (home(hash) & LAST_IN_LINE) ? (line + LAST_IN_LINE + 1) & mask : line) | inLine;
     }
 
     private int home(long hash) {
