@@ -4,6 +4,8 @@ import halyard.events.EventBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,7 +34,8 @@ final class Tail implements BlockSource {
     private final ArrayDeque<Chunk> free = new ArrayDeque<>();
     private final int chunkBytes;
     private final int maxChunks;
-    private final Spare<Chunk> spare;
+    private final int spareChunks;
+    private final Spare<List<Chunk>> spare;
     private final EventBlock checker = new EventBlock();
     private DirectBuffer loaded = new UnsafeBuffer();
     private long start;
@@ -46,7 +49,9 @@ final class Tail implements BlockSource {
         this.end = end;
         chunkBytes = storage.settings.chunkBytes();
         maxChunks = 3 * storage.settings.batchBytes() / chunkBytes + 2;
-        spare = new Spare<>(storage, "chunks", this::newChunk);
+        // A sweep's events come within one turn, in which no helper's work can be taken up.
+        spareChunks = Math.max(1, storage.settings.batchBytes() / 8 / chunkBytes);
+        spare = new Spare<>(storage, "chunks", () -> Stream.generate(this::newChunk).limit(spareChunks).toList());
     }
 
     long start() {
@@ -185,11 +190,11 @@ final class Tail implements BlockSource {
     }
 
     private Chunk addChunk() {
-        Chunk chunk = free.isEmpty() ? spare.take() : free.pop();
-        if (chunk == null) {
-            chunk = newChunk();
+        if (free.size() <= spareChunks) {
+            free.addAll(Objects.requireNonNullElse(spare.take(), List.of()));
         }
-        if (free.isEmpty()) {
+        Chunk chunk = free.isEmpty() ? newChunk() : free.pop();
+        if (free.size() < spareChunks) {
             spare.prepare();
         }
         chunk.start = end;
