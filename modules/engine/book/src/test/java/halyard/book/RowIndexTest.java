@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,7 @@ class RowIndexTest {
                 key = rows.get(row, RowIndex.KEY);
                 index.remove(row);
                 rows.free(row, WORDS);
-                expected.get(key).remove(row);
+                Objects.requireNonNull(expected.get(key)).remove(row);
             }
             index.warm(new long[] {key}, 1);
             assertThat(rowsOf(key).equals(expected.get(key))).isTrue();

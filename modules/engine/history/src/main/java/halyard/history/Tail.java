@@ -51,7 +51,10 @@ final class Tail implements BlockSource {
         maxChunks = 3 * storage.settings.batchBytes() / chunkBytes + 2;
         // A sweep's events come within one turn, in which no helper's work can be taken up.
         spareChunks = Math.max(1, storage.settings.batchBytes() / 8 / chunkBytes);
-        spare = new Spare<>(storage, "chunks", () -> Stream.generate(this::newChunk).limit(spareChunks).toList());
+        spare = new Spare<>(
+                storage,
+                "chunks",
+                () -> Stream.generate(this::newChunk).limit(spareChunks).toList());
     }
 
     long start() {
@@ -190,7 +193,7 @@ final class Tail implements BlockSource {
     }
 
     private Chunk addChunk() {
-        if (free.size() <= spareChunks) {
+        if (free.size() < spareChunks) {
             free.addAll(Objects.requireNonNullElse(spare.take(), List.of()));
         }
         Chunk chunk = free.isEmpty() ? newChunk() : free.pop();

@@ -15,7 +15,8 @@ public final class RowIndex {
     /** The most keys that {@link #warm} takes. */
     public static final int MAX_WARMED = 128;
 
-    // A bucket has entries up to the first that is 0. Each is a hash above a row. A full one may go on in a further line.
+    // A bucket has entries up to the first that is 0. Each is a hash above a row. A full one may go on in a further
+    // line.
     private static final int ENTRIES = 7;
     private static final int FURTHER = ENTRIES;
     private static final int WORDS = 8;
