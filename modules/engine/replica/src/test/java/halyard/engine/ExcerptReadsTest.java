@@ -57,6 +57,9 @@ class ExcerptReadsTest {
         // One skips nearly all, and the other's answers fill up in the middle of a page.
         ShardLink rare = shard.connect(Site.SOUTH);
         ShardLink busy = shard.connect(Site.SOUTH);
+        rare.readExcerpts(MAKER);
+        world.runFor(100 * TestShard.MS);
+        assertThat(rare.pagesEnd).as("what one read covers").isGreaterThan(4 << 20);
         for (int page = 0; page < 40; page++) {
             rare.readExcerpts(MAKER);
             busy.readExcerpts(OTHER);
