@@ -164,3 +164,27 @@ It failed three checks. Three resubmissions of an acked FIX order were shed with
 All three followed `kill-all`, when [a backlog of cancels kept the venue overloaded](bugs/backlog-of-cancels-drains-slowly.md). The first two were not traced.
 
 With [pacing](pacing.md), the same seed was run twice on f6a4dcbc. Both times the background load ended with no row unresolved. Both runs were stopped after 400 s, before their checks had spoken, so the seed has not been shown to pass.
+
+### A verdict at last
+
+The check of shed attempts walked all attempts of the run for each unknown answer, and pacing makes many of those. On one record it took 127 s, and the summary did that work again. Attempts are now indexed by connection and entries by type, and all checks and the summary take 26 s. No check's rule changed.
+
+The seed then ran once on de7748d5, on a quiet machine of 32 vCPUs, in 368 s: 45 to start, 95 of faults, 113 to resubmit and try the rivals and order types, 84 for the cursors and 26 to check. It drew `pause-engine`, `kill-all` and `overload`.
+Its 44,728 actions kept 26 of the 28 promises, the slowest answer took 1.68 s, and the background load left no row unresolved. **It failed two checks.** A shorter run of the last two faults, on a build that logged why it shed, gave these causes.
+
+| finding | cause | since |
+| --- | --- | --- |
+| 74% of the attempts at FIX orders were shed during the flood, against 60% of the flood's own. | [The replay after a broken connection](bugs/fix-replay-keeps-orders-out.md) | Shorter, but still open. |
+| Nine cancels or reduces were shed. The three that it printed were HTTP cancels, 17 s after `kill-all`. | In the shorter run, four cancels were shed in the first 3 s of the new primaries, which were cold and read their sockets over a second late. Two were dropped by pacing, and two were still unsent at their deadline. | [Pacing spares cancels of open orders](bugs/paced-cancels-of-open-orders.md). A primary that is so late can still cause this. |
+
+The seed has not been run whole since those changes.
+
+Seeds 349293 and 683246 ran once on the same commit and machine, both at the same time, each beside 100,000 actions a second. So the machine was starved again. The order of `--only` below gives the faults in the order of their first runs, whose sites weren't recorded.
+Neither lost an action or gave a wrong answer, and no grace period ended late. Both failed, and the causes weren't traced. Seed 177452 was not run.
+
+| seed | `--only` | failed |
+| --- | --- | --- |
+| 349293 | `stop-engine,empty-disk,empty-disk-without-site,long-cut` | 157 answers took over 2 s, and up to 5.1. Three reduces were shed. All that it printed fell in the first 15 s of `long-cut`. |
+| 683246 | `crash-without-site,kill-site,one-way-cut` | 51 answers took over 2 s, and up to 2.9. Those that it printed were West's, 3 s into `one-way-cut`. |
+
+Those two faults began about a second apart, as did the two loads on their cold clusters.

@@ -3,7 +3,7 @@
 In 0.5.0 [a backlog of resent cancels](bugs/backlog-of-cancels-drains-slowly.md) could keep an idle venue busy for ever, and [one firm's lookups](bugs/one-firms-lookups-reject-others.md) got the others' orders rejected.
 A gateway can't tell which cancels need the disk. The primary can, for about 3 µs of its sequencer's time each.
 
-## Options
+## The first round: options
 
 | option | verdict |
 | --- | --- |
@@ -11,10 +11,10 @@ A gateway can't tell which cancels need the disk. The primary can, for about 3 �
 | Hold a cancel's credit until its lookup ends | Modelled. One firm then holds all of it. |
 | Tokens: a refused session earns 9/8 of an attempt for each outcome, and the rest are rejected at once | Modelled, and not built. Its cancels of open orders would get through only at the disk's rate. |
 | A fixed rate of refusals for each core | Not built. One that suits a single connection binds nothing across eighteen cores. |
-| **Send them all, with less credit and only while there is time for an answer** | Chosen. `gateway/orders/Pacing` rejects nothing that the primary has time for. |
+| Send them all, with less credit and only while there is time for an answer | Built in 9b882dc1, and replaced [below](#the-second-round-pace-only-what-is-not-open). |
 
-The disk gives a cancel of an order that isn't open 250 ms for its turn. A session is paced for a second after such a refusal, or after a cancel that left late came to nothing.
-Paced sessions together hold no more credit than is free, and send no cancel with under 400 ms left. The plain path knows nothing of this, since pacing matters only once something waits. No message is new.
+The disk gives a cancel of an order that isn't open 250 ms for its turn. A session was paced for a second after such a refusal, or after a cancel that left late came to nothing.
+Paced sessions together held no more credit than was free, and sent no cancel with under 400 ms left.
 
 ## What each change gains
 
@@ -33,7 +33,7 @@ We had also guessed that refusals would be nearly free. With six gateways floode
 
 One run each, on 32 cores that ran nothing else, with the history in the file cache. The figures of 0.5.0 are from another machine.
 
-| case | 0.5.0 | before the wider window | now |
+| case | 0.5.0 | before the wider window | with it |
 | --- | --- | --- | --- |
 | 300,000 resent cancels have their outcomes | 33 s at best | 4.2 s | not run |
 | The best acks a second at a fixed rate | | 68,000 | 120,000 |
@@ -45,8 +45,42 @@ One run each, on 32 cores that ran nothing else, with the history in the file ca
 
 The host withheld 0.9 cores on average during the floods of the last column, and under 0.3 in the other runs.
 
+## The second round: pace only what is not open
+
+Three things were left. With six gateways flooded, the others' p99 was 37 to 45 ms, since each turn of the sequencer refused thousands. Until its first refusal a flood had all of the credit, and one cold flood got 49,000 of the others' 1.8 million actions rejected.
+And [cancels of open orders were rejected](bugs/paced-cancels-of-open-orders.md) with the line that they stood in. All three come of using the sequencer to sort cancels: a smaller window would mend the first two, and make the third worse.
+
+| option | verdict |
+| --- | --- |
+| A line for first attempts, apart from resubmissions | Not built. HTTP and Python mark every action, and a flood of ended orders' cancels need mark none. |
+| The gateway keeps each session's open orders | Not built. Every plain order would pay a cache miss. |
+| It fetches a paced firm's open orders again and again | Not built. That is a scan of the books for each core, in an overload. |
+| Ask the primary's matcher in bulk, with whole actions and the books' prefetcher | Built first, and never committed by itself. It cost 0.19 µs a cancel, which at 2.9 million a second was over half of that matcher. The flood's acks fell to 35,000 a second, on a host that withheld 5 cores. |
+| **Ask the nearest replica in bulk, with names alone** | Chosen (`Triage`). Three matchers share the work, and West needs no trip. The answer only moves a cancel ahead, so it may be stale. |
+
+With the open ones out of the way, the rest are held to the disk's rate (`Pacing`). The primary says `DiskIsBusy` of a lookup that finds 1,024 of its firm's waiting, or one that has waited 50 ms. That paces the session at once, and not after 250 ms.
+Each core counts the paced attempts that have no answer. Its window loses a half for each that met a long queue, and gains a quarter for each other. So the sequencer sees about what the disk answers.
+A paced connection is also read 64 KB a turn and not 256, since a cancel costs a core ten times what an unread reject does. That came together with the change of replica, and was not timed apart.
+
+One run on a new venue, on 32 cores that ran nothing else, with a backlog of 3 million in the file cache and clients that never pause. Seven other firms sent the shard 200,000 a second. The host withheld up to 1.5 cores in the first flood, and under 0.3 later.
+
+| flood of 7 s | others' rejects | North's p99 in the median and the worst 100 ms | the flood's acks a second |
+| --- | --- | --- | --- |
+| none | none | 6 and 17 ms | |
+| six gateways, the venue's first | none of 1.4 million | 13 and 70 ms (South's worst: 124) | 117,000 |
+| six gateways, on other cores than the others' | none | 8 and 59 ms | 69,000 |
+| one gateway | none | 7 and 26 ms | 120,000 |
+
+Over the whole run, of which the floods were 21 s in 36, the others' p99 was 18 ms in North and 17 in South. In the first flood an ack spent 0.4 ms on its way to the sequencer, and 4.6 from its stamp to the gateway.
+With no other firm, the best fixed rate gave 150,000 acks a second, a flood through one gateway 162,000, and one of 5.1 million a second through six 119,000, which is 79%.
+
+**Cost.** Three messages are new between gateways and replicas, and nothing stored. A replica of 0.5.0 is not asked, and says nothing of its queue, so beside one all of a paced session's cancels wait alike.
+While a session is paced, and for a second after, its core sends that shard's actions by the general path.
+
 ## What is still wrong
 
-- With six gateways flooded at once, others miss the aim of 25 ms. A paced window that shrinks as its credit comes back later should mend that, and has not been tried.
-- Until its first refusal a flood has all of the credit. In one of three floods through six gateways, the only one that no earlier flood had warmed up for, 49,000 of the others' 1.8 million actions were rejected. That was before the wider window.
+- The worst 100 ms of a flood through six gateways still give others a p99 of 50 to 120 ms. The likely cause is its start, when each link has all of its credit, but that was not traced.
+- The second flood drained at under half of the best rate, and that wasn't traced either. The primary's matcher is nearly full in such a flood, and `DiskWaits` reads fewer at once when its turns are long.
+- A text client's cancel that names an amendment's ID, and not the order's first, is not seen to be open. It waits with the rest.
+- Cancels that name an open order and reuse an old ID need the disk, and pass the window. Only credit bounds those.
 - A real disk that is slower than the readers was only simulated.

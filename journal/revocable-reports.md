@@ -14,7 +14,7 @@ next logon resets the numbers or gap-fills it, nothing shows that it was ever se
 TCP keeps the order, so that receipt proves that every withdrawal which the client sent in that time has been read. A Logout that comes in its turn proves the same for all. Both times are of the gateway's own monotonic clock.
 
 **Cost.** After a broken connection, up to 1,152 more reports a shard come twice, from at most 11 s. A session that falls quiet is asked for one more receipt, and writes one more mark. One that trades writes none more.
-Each report costs a comparison and three stores. None of this has been timed.
+Each report costs a comparison and three stores. None of this has been timed. At the peak, [the longer replay keeps new orders out for seconds](bugs/fix-replay-keeps-orders-out.md).
 
 **What is left.** A withdrawal that comes later than those bounds counts if a gateway journals it, or if the engine sends it again when it resumes. It is lost if the connection breaks just then and the engine also discards it.
 Only the unbounded replay ends that, since such a message may name any report of the connection.

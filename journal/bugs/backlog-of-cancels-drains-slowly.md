@@ -10,6 +10,6 @@ It needed no fault: with 300,000 resent cancels, an idle primary read 42,000 a s
 
 **Fix.** One trip, 250 ms for a turn at the disk, and [pacing](../pacing.md). One of a firm's turns in eight now goes to its other lookups, which its cancels used to starve.
 
-**Cost.** A cancel of an order that isn't open is refused after 250 ms at a busy disk, and not 1 s. A paced session's cancels wait 1.1 s for credit, and not 1.5. No format or message changes.
+**Cost.** A cancel of an order that isn't open is refused after 250 ms at a busy disk, and not 1 s. A paced session's cancels of such orders wait 1.1 s in the gateway, and not 1.5. No format changes.
 
 **Tests.** `ResentCancelsTest`, `PacingTest` and `DiskWaitsTest`.
