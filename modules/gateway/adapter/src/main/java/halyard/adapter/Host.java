@@ -7,6 +7,7 @@ import halyard.gateway.base.Meters;
 import halyard.gateway.base.SharedLimits;
 import halyard.gateway.directory.Logins;
 import halyard.gateway.feed.FeedSettings;
+import halyard.gateway.pool.PoolSize;
 import halyard.gateway.session.GatewayCore;
 import halyard.gateway.uplink.Uplink;
 import halyard.orders.Site;
@@ -118,7 +119,7 @@ public record Host(
                 shared,
                 orderCores,
                 new CoreThreads(orderCores, service.workers(), shared.settings.sessions()),
-                new Uplink(venue.forDialling(), site, shared.settings, orderCores),
+                new Uplink(venue.forDialling(), site, shared.settings, PoolSize.usualOf(orderCores)),
                 service,
                 keys,
                 startingCores,

@@ -10,6 +10,7 @@ import halyard.fix.session.FixThread;
 import halyard.fix.session.Logon;
 import halyard.gateway.base.FairPlaces;
 import halyard.gateway.directory.Login;
+import halyard.gateway.pool.PoolSize;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.session.GatewayCore;
 import halyard.runtime.Address;
@@ -68,7 +69,10 @@ public final class FixServer implements Duty, Connection.Acceptor {
         text = new TextCore(host, core, thread.meters());
         shares = new ThreadShares(
                 new FixThread(loop, text.core, text.meters),
-                new SharedCaches(host.limits(), host.workers(), loop.random().nextLong()));
+                new SharedCaches(
+                        host.limits(),
+                        PoolSize.usualOf(host.workers()),
+                        loop.random().nextLong()));
         places = host.limits().placesOf("FIX sessions", MAX_SESSIONS);
         connections = host.limits().connections;
     }

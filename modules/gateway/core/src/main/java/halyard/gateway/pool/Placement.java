@@ -7,11 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
  * Gives each key one worker. The first keys fill the workers in turn, since each busy thread costs wake-ups and packets
- * however little it carries. Later ones, and all that come to a busy pool, get the least busy. Safe from any thread.
+ * however little it carries. Later ones, and all that come to a busy pool, get the least busy. A spare worker
+ * gets only keys that come to a busy pool whose other workers have all been filled. Safe from any thread.
  */
 public final class Placement<W> {
     /** By then nothing that a closed connection left waiting can still be sent, but cancels. */
@@ -128,16 +130,21 @@ public final class Placement<W> {
     }
 
     private Load choose() {
-        for (Load load : loads) {
-            if (load.keys < keysTogether && !isBusy) {
-                return load;
-            }
+        Optional<Load> unfilled =
+                usualLoads().stream().filter(load -> load.keys < keysTogether).findFirst();
+        if (unfilled.isPresent() && !isBusy) {
+            return unfilled.get();
         }
-        return Collections.min(loads, Comparator.comparingLong(Load::weight));
+        return Collections.min(
+                isBusy && unfilled.isEmpty() ? loads : usualLoads(), Comparator.comparingLong(Load::weight));
+    }
+
+    private List<Load> usualLoads() {
+        return loads.subList(0, PoolSize.usualOf(loads.size()));
     }
 
     private Load lastOfTheLeastBusy() {
-        return loads.stream()
+        return usualLoads().stream()
                 .reduce((best, next) -> next.weight() <= best.weight() ? next : best)
                 .orElseThrow();
     }

@@ -45,6 +45,31 @@ class PlacementTest {
     }
 
     @Test
+    void theSpareWorkerGetsOnlyACrowdThatComesToABusyPool() {
+        placement = new Placement<>(2);
+        addWorkers();
+        placement.add("spare", () -> 0);
+        assertThat(place(1, 9)).doesNotContain("spare");
+        assertThat(placement.claimForGood(1, LISTENER)).isEqualTo("c");
+        answersOfA = Placement.BUSY_ANSWERS;
+        placement.sample(0);
+
+        assertThat(place(10, 13)).containsExactly("spare", "spare", "spare", "b");
+    }
+
+    @Test
+    void fewKeysThatComeToABusyPoolLeaveTheSpareWorkerIdle() {
+        placement = new Placement<>(10);
+        addWorkers();
+        placement.add("spare", () -> 0);
+        place(1, 1);
+        answersOfA = Placement.BUSY_ANSWERS;
+        placement.sample(0);
+
+        assertThat(place(2, 5)).containsExactly("b", "c", "b", "c");
+    }
+
+    @Test
     void textFirmsAvoidTheWorkerThatFillsFirstAndNeverMove() {
         placement = new Placement<>(10);
         addWorkers();

@@ -17,13 +17,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PoolSizeTest {
     @ParameterizedTest
-    @CsvSource({"1, 1", "2, 1", "3, 2", "4, 3", "64, 3"})
-    void aGatewayOnItsOwnMachineUsesAllButOneCoreUpToThree(int cores, int workers) {
+    @CsvSource({"1, 1", "2, 1", "3, 2", "4, 3", "5, 4", "64, 4"})
+    void aGatewayOnItsOwnMachineUsesAllButOneCoreUpToThreeAndASpare(int cores, int workers) {
         assertThat(sizeWith(node -> new Address("host-" + node, 1), cores)).isEqualTo(workers);
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 1", "16, 1", "18, 2", "32, 3"})
+    @CsvSource({"2, 1", "16, 1", "18, 2", "24, 3", "32, 4"})
     void oneOfNineNodesOnAMachineCountsOnTheCoresOfALostSite(int cores, int workers) {
         assertThat(sizeWith(node -> new Address("localhost", 100 + 10 * node), cores))
                 .isEqualTo(workers);
