@@ -86,9 +86,9 @@ public abstract class ChannelLoop implements Loop {
         readTurns.serveDeferred();
     }
 
-    /** Returns whether any socket still waits for its turn. */
+    /** Returns whether any socket still waits for its turn, or to be taken in. The loop must then not rest. */
     protected final boolean endTurn() {
-        return readTurns.endTurn();
+        return readTurns.endTurn() || !arrivals.isEmpty();
     }
 
     /** Puts a clock and a gate before an accepted channel's input, of which none came before {@code emptyNs}. */

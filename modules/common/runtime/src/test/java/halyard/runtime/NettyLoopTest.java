@@ -10,7 +10,9 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +66,26 @@ class NettyLoopTest {
                         IntStream.range(0, 5000).mapToObj(i -> "test-disk " + i).toList());
         assertThat(finished)
                 .isEqualTo(IntStream.range(0, 5000).mapToObj(i -> "test " + i).toList());
+    }
+
+    @Test
+    void aLoopDoesNotRestWhileArrivalsWait() throws Exception {
+        try (var test = new TestLoop(Transport.best(), 0)) {
+            var left = new AtomicInteger(3);
+            test.loop.setBeat(TimeUnit.SECONDS.toNanos(40));
+            test.loop.start(loop -> {
+                for (int i = left.get(); i > 0; i--) {
+                    test.loop.admit(() -> {
+                        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50)); // More than a turn has for arrivals.
+                        test.report("left " + left.decrementAndGet());
+                    });
+                }
+                // A duty that is always due keeps the loop from resting, so that it can close.
+                return nowNs -> left.get() > 0 ? Long.MAX_VALUE : nowNs;
+            });
+
+            test.expect("left 2", "left 1", "left 0");
+        }
     }
 
     @Test
