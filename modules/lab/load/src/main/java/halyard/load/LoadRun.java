@@ -77,11 +77,13 @@ public final class LoadRun {
     public LoadReport run(Consumer<Progress> onProgress) {
         try (fleet) {
             feeders.each().forEach(feeder -> startThread("load-feeder", feeder));
-            await(feeders::arePrimed, PRIME_NS);
+            long primedNs = System.nanoTime() + PRIME_NS;
+            await(() -> feeders.arePrimed() || feeders.queued() >= LONG_FLOW_ROWS, PRIME_NS);
             boolean warmsUp = settings.warmUp && !settings.oneAtATime;
             if (warmsUp) {
                 Rehearsal.play(settings, feeders.areFinished() && feeders.queued() < LONG_FLOW_ROWS);
             }
+            await(feeders::arePrimed, primedNs - System.nanoTime());
             fleet.connect(seats, feeders, samples, () -> pace);
             awaitSessions();
             if (warmsUp) {
