@@ -81,7 +81,7 @@ The target for accepted orders in an overload is 15 ms. A full gateway sheds all
 
 | limit | value | past it |
 | --- | --- | --- |
-| A gateway's credit at each primary | 2,048 orders, and as many cancels and reduces. Eight times that from West; half with more than 16 gateways in North and South. | Actions queue. |
+| A gateway's credit at each primary | 2,048 orders, and as many cancels and reduces. Eight times that from West; half with more than 16 gateways in North and South. Its cores [share it by firm](loss-in-a-storm.md#credit-among-a-gateways-cores). | Actions queue. |
 | Time for which orders have queued without a break | 50 ms, or a takeover timeout if the primary returns no credit | Shedding starts, and lasts until 100 ms after the need. |
 | A new order's wait during shedding | 10 ms, or none if its session's own queue is over 2 to 4 ms long. Without North or South, [300 and 200 ms](storms.md). | `OVERLOAD` |
 | A [paced](pacing.md) session's cancels and reduces | Unless they cancel open orders, a core has 32 to 16,384 under way, by the queue at the disk. They leave with 400 ms left, and take a quarter of the gateway's places. | `OVERLOAD`, or `Unknown` for a resubmission |

@@ -109,6 +109,36 @@ At a load average of 260, with a record and three threads, the new one was still
 Release 0.2.0 lagged 400 ms when a site died in such a storm, and the release before it under 50. Between them only the library changed. We suspected its list of borrowed repeats, which was searched at each stray reject, but that was 0.2% of a profile.
 With 200,000 rows waiting, 22% went to finding submissions, in tables that 0.2.0 gave a second hash chain. Retries could also take six times as much of a turn as new rows. That profile is from an overloaded machine, so neither is proven to be the cause.
 
+## Lag when a site dies in a storm
+
+[These storms](loss-in-a-storm.md) had a lag of up to 1.3 s. We found three causes.
+
+**A file is parsed too slowly.** A row took one thread 0.85 to 1.6 µs on a busy machine, the most when gzipped and with UUIDs. The queues held about half a second of a storm, so a storm of a million a second left late, and then at once.
+They now hold up to 512 MB of a file, which is seconds. Parsing on several threads was not built: rows depend on the line before, and a quoted field may span lines. A file that stays above the parser's rate still falls behind.
+
+| lag's p99, ms, for a gzipped `resubmits-and-sweeps` with UUIDs against stand-ins, alternately on a busy machine | | | |
+| --- | ---: | ---: | ---: |
+| 8 MB a sender | 866 | 0.7 | 442 |
+| **64 MB** | 1.0 | 0.7 | 0.6 |
+
+On an idle machine, with half of the IDs UUIDs, the small queues were enough.
+
+**The library walked all of a session's calls,** twice at a disconnect and twice more at each shard's barrier. A sender has about 25,000 then, and each step misses the cache, so a disconnect took it 60 ms and the barriers 40.
+A disconnect now visits each once, and each shard lists the calls that await its barrier. Ending the barrier's search early came first, and left 30 ms. [Moving sooner](loss-in-a-storm.md#leaving-a-lost-site-sooner) leaves a third fewer.
+
+**New heap.** Senders stood still for 28 to 57 ms where a table grew, which we took for the first touch of its pages. On 16 cores or more the launcher now touches the first gigabyte.
+
+| lag's p99 in the 5 s from the loss, ms, one profiled run each | cancels | resubmissions |
+| --- | ---: | ---: |
+| before | 28 | 88 |
+| one walk, and a touched heap | 7.7 | |
+| one walk, and G1 with huge pages, whose refinement took 0.6 cores | | 35 |
+| one walk, a touched heap, and moving sooner | 5.1 | 16 |
+| and the barriers' lists | 13 | |
+
+The runs of cancels after the first are of a harder flow. These changes were not timed apart, and one run differs from the next by as much as the last two rows.
+The aim of 10 ms is met over a whole run, with 1.1 to 6.0. It is missed in the 0.4 s of the move, when a sender still spends about a microsecond on each call in doubt, and as much on sending it again.
+
 ## Giving up a row in doubt
 
 A resubmission can get `OVERLOAD` without a lookup, so that reject doesn't show that the first attempt was never sequenced.

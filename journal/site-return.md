@@ -78,7 +78,7 @@ North was killed just before each storm, once each, with no steal.
 | `cancel-storm` | 222 | 0.3 | 73 to 84 |
 | `resubmit-storm` | 212 | 0.3 | 74 to 96, with the generator up to 15 ms late at p99 |
 
-The new gateway had already ended [the shedding](storms.md). The storm of resubmissions still misses a p99 of 80 ms. `halyard scenario storm-loss` plays both.
+The new gateway had already ended [the shedding](storms.md). The storm of resubmissions still misses a p99 of 80 ms. `halyard scenario plain-storm-loss` plays both.
 
 ## A crowd: not built
 

@@ -53,7 +53,8 @@ Beside a broken promise, these missed targets make a scenario exit with 1. Laten
 | --- | --- |
 | all | Acks stop for over 2 s in any load, except from when a script takes a second site away until 2 s after it is back (`testbed/AckStops`). |
 | `site-loss` | Acks stop for over 300 ms, or a return rejects an action. With `--site west`, its links are first made slow. |
-| `storm-loss` | A reject comes later than 0.5 s after the loss. |
+| `plain-storm-loss` | A reject comes later than 0.5 s after the loss. |
+| `storm-loss`, `resubmit-loss` | A reject comes later than 1 s after it. |
 | `restart-without-site` | A shard takes over 2 s to trade once the replica has caught up. |
 | `replaced-site` | Acks stop for over 2 s, the new site takes over 60 s to serve, or the old engine gets another entry. |
 | `lagging-standby` | Acks stop for over 0.8 s, or 2 s from `--lag 10000000` on. If the backlog and five round trips need over 2 s at `--far-mbit`, the limit is half a second over the crossing. |

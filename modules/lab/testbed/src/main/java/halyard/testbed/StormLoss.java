@@ -51,7 +51,7 @@ final class StormLoss implements Scenario.Script {
         card.atMost("ack gap, ms", report.longestAckGapMs(), 300);
         card.show("rejected before the loss", (double) report.window(0, lossNs).rejected());
         card.show("rejected in all", (double) report.rejected());
-        card.atMost("rejected from 1 s after the loss", settled.measured((double) settled.rejected()), 0);
+        card.requireAtMost("rejected from 1 s after the loss", settled.measured((double) settled.rejected()), 0);
         card.atMost("the last reject after the loss, s", lastRejectSeconds(report, lossNs), 1);
         card.atMost("p99 of the 5 s from the loss, ms", Scorecard.p99(next), 300);
         card.atMost(
