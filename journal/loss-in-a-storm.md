@@ -16,8 +16,8 @@ Unless it says otherwise, each figure is **one run** on 32 vCPUs that ran nothin
 
 | cancels, before any change to the venue | disk lookups | last reject, s | p99 from the loss, ms | from 1 s on |
 | --- | ---: | ---: | ---: | ---: |
-| a tenth name ended orders, after 9 s of load | 22 | 0.5 | 541 | 129 |
-| *the hot book:* three tenths, after 21 s, with all IDs UUIDs and half of the flow in one book | 27,000 | 2.3 | 868 | 750 |
+| a tenth name ended orders, after 9 s of load | 21 | 0.5 | 541 | 129 |
+| *the hot book:* three tenths, after 21 s, with all IDs UUIDs and half of the flow in one book | 28,000 | 2.3 | 868 | 750 |
 
 We had guessed that the sweeps make the case hard. They only show as one slice of 110 to 170 ms each. What matters is how many cancels the sequencer must ask its matcher about, on one shard. The profile now has three tenths.
 
@@ -74,4 +74,4 @@ The first core's sessions send twice as much, so in the second row all wait abou
   It is offered about as much, so the takeover's backlog stands until the load falls. An order waits behind its session's cancels, and is shed after 300 ms. So rejects went on until 2.1 s. The shedding neither began too soon nor outlasted that.
 - **A p99 of 300 ms from the loss.** A lost site's order that was in doubt needs 200 ms of silence, a barrier through West, and then its own trip there. That is 350 ms, and a busy session's later calls have passed it by then, so its caller must send it again.
 - **A takeover costs a gateway's first core a turn of about 40 ms,** in which it sorts its attempts and sends the cancels again. We left that.
-- **The link to West** was no limit that we could see: the oldest batch had waited 70 to 89 ms in every reading.
+- **The link to West** was no limit that we could see: the oldest batch had waited 89 ms at most in our readings.
