@@ -49,7 +49,7 @@ Only sessions with over 250 calls a second ask, or a crowd's logons would double
 | a quicker generator, and a hot shard that was not taken over | 186,000 | 68,000 | 0.6 | 733 | 139 |
 | this, and the kept IDs | 124,000 | 39,000 | 0.4 | 455 | 87 |
 
-BENCH
+The move was not timed apart from the kept IDs. By itself it shows in when the moved sessions first reach South's gateways: about 0.3 s after the kill, where it was 0.4. In `LostSiteTest` it is 200 ms.
 
 ## Credit
 
