@@ -501,7 +501,7 @@ public final class Pledges {
     }
 
     private boolean isOwed(PledgeLine line) {
-        return self.recovering && line.owed != 0 && !(self.isOverriding() && self.waived == line.peer.site.ordinal());
+        return self.recovering && line.owed != 0 && !self.hasLeftOut(line.peer);
     }
 
     private void describeGiven(PledgeLine line, PledgeEncoder message) {

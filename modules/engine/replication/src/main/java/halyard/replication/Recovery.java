@@ -56,7 +56,7 @@ final class Recovery {
         int highest = 0;
         for (Peer peer : peers) {
             // A replica that an operator left out can never take part again with what it has promised.
-            if (!isFresh(peer) && peer.site.ordinal() != self.waived) {
+            if (!isFresh(peer) && !self.hasLeftOut(peer)) {
                 return;
             }
             anyPrimary |= peer.said.role() == Role.PRIMARY;

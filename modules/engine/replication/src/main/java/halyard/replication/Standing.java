@@ -124,6 +124,11 @@ final class Standing {
         return waived != NO_SITE && waiverUsed;
     }
 
+    /** A waiver that has yet to begin its era fences nobody. */
+    boolean hasLeftOut(Peer peer) {
+        return isOverriding() && waived == peer.site.ordinal();
+    }
+
     boolean hasUnusedWaiver() {
         return waived != NO_SITE && !waiverUsed;
     }
@@ -149,7 +154,7 @@ final class Standing {
 
     /** Whether no folder that it has left can pass for this one. After an override, the incarnation sees to that. */
     boolean hasDisownedFormerFolders(Peer[] peers) {
-        return waived != NO_SITE || runs.isStoredBy(peers);
+        return isOverriding() || runs.isStoredBy(peers);
     }
 
     void finishRecovery() {

@@ -107,6 +107,28 @@ final class OverrideTest extends Scenario {
     }
 
     @Test
+    void aSecondOneBeginsAnEraThoughThePrimaryOfTheFirstStillLeads() {
+        resume();
+        runUntil("the override", 3 * SECOND, () -> south.isServing() && west.isServing());
+        restartWith(north, FakeDisk::wipe);
+        runUntilLogged(north, "has caught up");
+        world.runFor(200 * MS);
+        SimulatedReplica primary = venue.primaryOf(0).orElseThrow();
+        SimulatedReplica missing = primary.equals(south) ? west : south;
+        assertThat(primary.replica().epoch()).isEqualTo(incarnationOf(primary));
+        isolate(missing);
+        restart(north);
+        world.runFor(SECOND);
+
+        assertThat(Operator.resume(venue, north, missing.site)).isEmpty();
+        assertNoAckFor(send(north, 1), 500 * MS);
+        assertThat(Operator.resume(venue, primary, missing.site)).isEmpty();
+
+        assertThat(Era.of(trade(north, 1).epoch())).isEqualTo(2);
+        restartWith(missing, FakeDisk::wipe);
+    }
+
+    @Test
     void aStateFileThatIsLostAfterwardsIsRepaired() {
         resume();
         runUntil("the override", 3 * SECOND, () -> south.isServing() && west.isServing());
