@@ -45,6 +45,17 @@ final class FailedLinksTest extends FixScenario {
         assertCancelsX("r" + count);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"38=1.5|44=5", "38=1|44=5.5", "38=1|44=5|110=1"})
+    void aCancelDoesNotReserveAnIdThatHasGoneFromOneFlawedOrderToAnother(String flawedTerms) {
+        ask(client, "D", "11=a|1=1|55=I1|54=1|40=2|" + flawedTerms);
+        ask(client, "G", "11=b|41=a" + TERMS);
+        ask(client, "D", "11=a|1=1|55=I1|54=1|40=2|" + flawedTerms.replace("44=5", "44=7"));
+
+        assertThat(ask(client, "F", "11=c|41=b|1=1|55=I1|54=1")).contains("ambiguous chain");
+        assertThat(ask(client, "D", "11=a|1=1|55=I1|54=1|40=2|38=1|44=7")).contains("|150=0|");
+    }
+
     @Test
     void soItDoesAfterATakeover() {
         rejectReplaces(2);

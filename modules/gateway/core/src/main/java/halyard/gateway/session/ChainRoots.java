@@ -38,6 +38,9 @@ public final class ChainRoots {
     /** As the instrument of a request that didn't give it rightly, and as the account too if that was wrong. */
     public static final int ANY_SCOPE = 0;
 
+    /** As the quantity of an order whose terms could not all be read. It is no resend, whatever those that were. */
+    public static final long FLAWED_QUANTITY = 0;
+
     public static final int MAX_LINKS = 1024;
     /** A connection keeps so many even if its firm is over its share of the worker's budget. */
     static final int ASSURED_LINKS = 16;
@@ -305,7 +308,7 @@ public final class ChainRoots {
     private void noteOrder(Action order) {
         long terms = unacked.note(order);
         Uses uses = links.isEmpty() ? null : usesOfRoots.get(nameOf(order, order.clientId));
-        if (uses != null && uses.terms == terms) {
+        if (uses != null && uses.terms == terms && order.quantity != FLAWED_QUANTITY) {
             uses.countAfterResend = count + 1;
             uses.clientTagOfResend = order.attemptTag;
             return;

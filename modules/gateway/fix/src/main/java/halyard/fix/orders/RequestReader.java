@@ -80,6 +80,7 @@ final class RequestReader {
             }
         } catch (Invalid e) {
             request.flaw = new Request.Flaw(e, Echo.of(message));
+            action.quantity = ChainRoots.FLAWED_QUANTITY;
         }
         return request;
     }
@@ -106,7 +107,7 @@ final class RequestReader {
             order.side = readSide(message);
             readTerms(message, order, readInstrument(message));
         } catch (Invalid | Malformed e) {
-            order.quantity = 0; // No sound order is its resend.
+            order.quantity = ChainRoots.FLAWED_QUANTITY;
         }
     }
 
