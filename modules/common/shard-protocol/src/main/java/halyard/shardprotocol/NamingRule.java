@@ -39,8 +39,8 @@ public final class NamingRule {
         }
         boolean followsRoot = rooted.isOrder()
                 ? rootCounts(naming, journal) && (!named.isOrder() || named.firstId.equals(rooted.firstId))
-                // A cancel would reserve a reused root, and so end the other order as that arrives.
-                : !named.isOrder() && !naming.rootIsReused;
+                // A cancel would reserve a reused root that is still free, and so end the other order as that arrives.
+                : !named.isOrder() && !(naming.rootIsReused && rooted.kind == Meaning.Kind.UNUSED);
         return followsRoot ? take(rooted, naming.root, naming, firstId) : Resolution.AMBIGUOUS;
     }
 

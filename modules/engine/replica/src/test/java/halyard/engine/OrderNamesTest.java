@@ -226,6 +226,19 @@ class OrderNamesTest {
         assertThat(openOrders()).containsExactly("a", "z", "reused");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aRootThatWillNeverMeanAnOrderIsNotAmbiguousForBeingSentAgain(Age age) {
+        send(replace("stray", "failed"));
+        send(replace("b", "stray"));
+        reach(age);
+        Naming naming = rooted("b", "stray");
+        naming.rootIsReused = true;
+
+        assertThat(openAfterCancel(naming)).containsExactly("a", "z");
+        assertThat(link.matched).endsWith("cancel");
+    }
+
     @Test
     void aReplaceReachesOnlyTheOrderThatItWasCheckedAgainst() {
         Naming ofAnother = named("a");
