@@ -167,11 +167,15 @@ final class PeerLinks {
             peer.lanes.onDelivery(peer.transit.lanesDeliveredNs());
             peer.lanes.watch(peer.said.parcelsArrived(), parcels, timeouts.takeoverNs() + delayNs, nowNs);
             long deadNs = timeouts.deadLinkNs(delayNs);
+            if (isWorthDialling(nowNs)) {
+                dials.work(nowNs);
+            } else {
+                dials.closeAll();
+            }
             if (peer.link == null) {
-                if (site.compareTo(peer.site) < 0) {
-                    dials.work(nowNs);
-                }
-            } else if (nowNs - activeNs > deadNs || lanesStalledNs(nowNs) > 2 * deadNs) {
+                return;
+            }
+            if (nowNs - activeNs > deadNs || lanesStalledNs(nowNs) > 2 * deadNs) {
                 if (peer.heard) {
                     loop.log("drops the link to " + peer.site + ": "
                             + (nowNs - activeNs > deadNs ? "it is silent" : "a lane has stalled"));
@@ -181,6 +185,12 @@ final class PeerLinks {
                 nextLaneUseNs = nowNs + timeouts.settleNs();
                 peer.lanes.keepInUse(parcels);
             }
+        }
+
+        /** A link that has brought nothing yet may be long, or its dial may only have waited out a cut. Another dial tells which. */
+        private boolean isWorthDialling(long nowNs) {
+            return site.compareTo(peer.site) < 0
+                    && (peer.link == null || (!peer.heard && nowNs - activeNs > timeouts.deadLinkNs()));
         }
 
         /** How long the lanes have brought nothing, one way or the other, though a parcel was due. */
