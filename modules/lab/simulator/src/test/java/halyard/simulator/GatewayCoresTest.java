@@ -121,6 +121,24 @@ final class GatewayCoresTest {
     }
 
     @Test
+    void withNoPrimaryItLeavesTheWayBetweenSitesToTheElection() {
+        var idle = new Core();
+        venue.replica(Site.NORTH, 0).kill();
+        venue.replica(Site.SOUTH, 0).kill();
+        world.runFor(2 * SECOND);
+        idle.frames = 0;
+
+        world.runFor(2 * SECOND);
+
+        assertThat(idle.frames).as("West's statuses").isLessThanOrEqualTo(2 * 2000 / 400);
+        venue.replica(Site.NORTH, 0).startIfDown();
+        assertThat(world.runUntil(() -> venue.primaryOf(0).isPresent(), 3 * SECOND))
+                .isTrue();
+        world.runFor(200 * MS);
+        assertThat(idle.core().canReach(0)).isTrue();
+    }
+
+    @Test
     void aMalformedQueryEndsOnlyItsCoresLinks() {
         var watcher = new Core();
         Onlooker feed = watcher.watch();

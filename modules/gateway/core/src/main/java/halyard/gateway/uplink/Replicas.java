@@ -302,7 +302,7 @@ public final class Replicas {
 
     /**
      * Statuses cost both ends a wake-up, so while all is well, cores without sessions leave them to the first. They
-     * also cost bandwidth, which a replica that acks wait for needs.
+     * also cost bandwidth, which an election needs, and a replica that acks wait for. A new primary tells resting links at once.
      */
     private void reviewRest() {
         boolean isWell = links[0].equals(source) && isCurrent();
@@ -312,12 +312,14 @@ public final class Replicas {
         int heard = 0;
         for (ReplicaLink link : links) {
             int bit = 1 << link.site.ordinal();
-            if (leavesWay && primary == null && !link.equals(links[0])) {
+            boolean sharesElectionsWay = primary == null && !link.equals(links[0]);
+            boolean mayRest = isWell || sharesElectionsWay;
+            if (leavesWay && sharesElectionsWay) {
                 link.socket.setRests(link.isHeard());
             } else {
-                link.review(isWell && !core.hasSessions() && !isFirst, (heardByFirst & bit) != 0);
+                link.review(mayRest && !core.hasSessions() && !isFirst, (heardByFirst & bit) != 0);
             }
-            heard |= isWell && link.isHeard() ? bit : 0;
+            heard |= mayRest && link.isHeard() ? bit : 0;
         }
         if (isFirst) {
             uplink.heardByFirst.setOpaque(shard, heard);
