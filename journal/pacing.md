@@ -74,6 +74,15 @@ One run on a new venue, on 32 cores that ran nothing else, with a backlog of 3 m
 Over the whole run, of which the floods were 21 s in 36, the others' p99 was 18 ms in North and 17 in South. In the first flood an ack spent 0.4 ms on its way to the sequencer, and 4.6 from its stamp to the gateway.
 With no other firm, the best fixed rate gave 150,000 acks a second, a flood through one gateway 162,000, and one of 5.1 million a second through six 119,000, which is 79%.
 
+The testers' two scripts ran once each, on a starved machine with a load average of 85 to 105. Both controls passed.
+
+| script | result |
+| --- | --- |
+| A million resent cancels | All had their outcomes, in about 24 s. Two quiet sessions had no reject, and their cancels' p99 was 30 ms. |
+| One firm cancels 60,000 ended orders a second, beside others' 200,000 | **It failed:** 7% of the others' new orders were rejected, and all got in on a retry. Before this round's change, on as starved a machine, 84% were, and 45% never got in. The disk answered only 16,000 a second in both. It was not run on a quiet machine. |
+
+The first script's resends aren't marked until they have been refused once, so those first attempts got `OVERLOAD`. In the tester's flood, which marks them all, none did. Those still get `NO_PRIMARY` during a takeover.
+
 **Cost.** Three messages are new between gateways and replicas, and nothing stored. A replica of 0.5.0 is not asked, and says nothing of its queue, so beside one all of a paced session's cancels wait alike.
 While a session is paced, and for a second after, its core sends that shard's actions by the general path.
 
@@ -81,6 +90,7 @@ While a session is paced, and for a second after, its core sends that shard's ac
 
 - The worst 100 ms of a flood through six gateways still give others a p99 of 50 to 120 ms. The likely cause is its start, when each link has all of its credit, but that was not traced.
 - The second flood drained at under half of the best rate, and that wasn't traced either. The primary's matcher is nearly full in such a flood, and `DiskWaits` reads fewer at once when its turns are long.
+- A refused client that never pauses sends again at once, and fills its gateway's core. On a starved machine that costs others some orders, as above.
 - A text client's cancel that names an amendment's ID, and not the order's first, is not seen to be open. It waits with the rest.
 - Cancels that name an open order and reuse an old ID need the disk, and pass the window. Only credit bounds those.
 - A real disk that is slower than the readers was only simulated.

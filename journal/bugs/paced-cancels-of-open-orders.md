@@ -9,6 +9,8 @@ The 2.8 s were not reproduced. The client's clock includes its own Python thread
 
 **Fix.** The gateway asks a replica which of the waiting cancels name open orders, and those leave the line. Only one that is known not to is dropped early, and those leave half of the places free. See [pacing](../pacing.md#the-second-round-pace-only-what-is-not-open).
 
+The tester's script then had all 23 cancels of open orders carried out, at a load average of 89, and its longest wait was 1.5 s. It had not shown the bug again before the fix either, on a less starved machine.
+
 **Cost.** Three new messages between gateways and replicas. A flood costs the nearest replica's matcher one search of its index for each cancel.
 
 **Tests.** `ResentCancelsTest.noCancelOfAnOpenOrderIsRejectedOrWaitsForTheDisk` and `PacingTest`.
