@@ -14,7 +14,7 @@ With a default of `"none"` and 3.1 million positions on one shard, plain orders 
 
 ## Fix
 
-The buckets grow one at a time in the pages of the books (`RowChains`), and spill as those do. From level 7 the cap is 134 million rows, half of what a slab can address, and the manual states it.
+The buckets grow one at a time in the pages of the books (`RowIndex`), and spill as those do. From level 7 the cap is 134 million rows, half of what a slab can address, and the manual states it.
 
 ## Cost
 
