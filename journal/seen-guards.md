@@ -75,6 +75,7 @@ A client whose guard has ended waits for its own next message, and no longer for
 - A request that no shard has dies with its gateway, and so does a sharer's on the shards that lack it.
 - If either is a sharer's, nothing shows whether a request followed an order that its gateway hadn't heard of. The orders stay.
 - Likewise, a request at a cut-off gateway is stale behind a sharer's decision or a run-out that the gateway hadn't heard of, even if it came later.
+- [Past 24 shards](bugs/carried-guard-misses-after-any-sharer.md), a carried request has seen nothing.
 - A client that dies just after another's release looks like one that died just before. Its orders stay.
 - Level 8 leaves no marks. A sharer's request that is owed across the raise can take what another sharer placed before the raise, as it could before. So can a holder's that is carried just after the raise.
 

@@ -92,7 +92,7 @@ abstract class GuardSearch extends PlainScenario {
             pass(200);
             onceItHasLeft.run();
             if (random.nextInt(4) != 0) {
-                pass(1500);
+                pass(shard == 0 ? 1500 : random.nextInt(1500)); // A carried request comes after 2 s.
                 actAtNorthUntilTheSharersLeave();
             }
             List.copyOf(alive).forEach(this::leave);
