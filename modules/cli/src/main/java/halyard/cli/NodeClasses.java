@@ -10,7 +10,7 @@ final class NodeClasses {
     public static void main(String[] none) throws IOException {
         try {
             Halyard.commandLine().execute("node", "--venue", "/dev/null", "--name", "none");
-            WarmUp.playOneRound();
+            WarmUp.playForClasses();
         } finally {
             System.exit(0);
         }

@@ -95,6 +95,14 @@ public record HistorySettings(
     public HistorySettings keepingRecent(long capBytes) {
         int segment = (int) Math.min(segmentBytes, capBytes / 8);
         int batch = (int) Math.min(batchBytes, Math.max(KB, Long.highestOneBit(capBytes / 8)));
+        return with(segment, batch, capBytes);
+    }
+
+    public HistorySettings withBatchBytes(int bytes) {
+        return with(segmentBytes, bytes, recentBytes);
+    }
+
+    private HistorySettings with(int segment, int batch, long capBytes) {
         return new HistorySettings(
                 segment,
                 chunkBytes,

@@ -92,6 +92,24 @@ public record ReplicaSettings(
         return 4L * maxInFlightBytes;
     }
 
+    /** So small that a warm-up's actions reach checkpoints, lookups on disk, and backlogs that are compressed. */
+    public static ReplicaSettings forWarmUp(Tuning tuning) {
+        ReplicaSettings usual = of(tuning);
+        JournalSettings journal = usual.journal;
+        return new ReplicaSettings(
+                new JournalSettings(journal.maxBatch(), 2 << 20, journal.maxTransfer(), journal.segment()),
+                usual.history.withBatchBytes(128 << 10),
+                256 << 10,
+                usual.maxWaiting,
+                1 << 14,
+                384 << 10,
+                usual.maxKeptBytes,
+                usual.chunkBytes,
+                usual.markEvery,
+                usual.reservedDiskBytes,
+                usual.maxOpenOrders);
+    }
+
     /** So small that a few hundred actions reach every limit. */
     public static ReplicaSettings tiny() {
         return new ReplicaSettings(

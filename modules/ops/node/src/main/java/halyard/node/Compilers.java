@@ -11,19 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
 
 /** This JVM's compiler threads. Linux tells what they do at no cost, where the JVM would stop every thread to say it. */
 final class Compilers {
     private static final long POLL_NS = 20_000_000;
-    private static final long MS_A_TICK = 10;
-
-    // The places in a thread's "stat", after its name.
-    private static final int STATE = 0;
-    private static final int USER_TICKS = 11;
-    private static final int SYSTEM_TICKS = 12;
 
     private final List<Path> threads = new ArrayList<>();
 
@@ -36,7 +29,7 @@ final class Compilers {
                 }
             }
         } catch (IOException notLinux) {
-            // They then always seem idle, and the warm-up plays its fewest rounds.
+            // They then always seem idle.
         }
     }
 
@@ -45,16 +38,13 @@ final class Compilers {
                 thread -> Cores.move(Integer.parseInt(thread.getFileName().toString()), zone));
     }
 
-    /** Their CPU time so far, which a busy machine doesn't stretch. */
-    long workedMs() {
-        return MS_A_TICK
-                * stats().mapToLong(stat -> Long.parseLong(stat[USER_TICKS]) + Long.parseLong(stat[SYSTEM_TICKS]))
-                        .sum();
+    int count() {
+        return threads.size();
     }
 
     /** Waits until none of them runs or wants a core, or until that time. */
     void awaitIdle(long endNs) {
-        while (System.nanoTime() < endNs && stats().anyMatch(stat -> stat[STATE].equals("R"))) {
+        while (System.nanoTime() < endNs && threads.stream().anyMatch(Compilers::isRunnable)) {
             LockSupport.parkNanos(POLL_NS);
         }
     }
@@ -73,11 +63,9 @@ final class Compilers {
                         new String[] {String[].class.getName()});
     }
 
-    private Stream<String[]> stats() {
-        return threads.stream()
-                .map(thread -> read(thread, "stat"))
-                .filter(stat -> !stat.isEmpty())
-                .map(stat -> stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1));
+    /** The state follows the thread's name. */
+    private static boolean isRunnable(Path thread) {
+        return read(thread, "stat").contains(") R ");
     }
 
     /** Empty if the thread has ended. */

@@ -21,7 +21,20 @@ public final class NodeJvm {
             "-XX:Tier3DelayOn=100000",
             "-XX:Tier4LoadFeedback=100000",
             "-XX:TieredCompileTaskTimeout=60000",
-            "-XX:-UseDynamicNumberOfCompilerThreads");
+            "-XX:-UseDynamicNumberOfCompilerThreads",
+            // A fifth of the usual calls, so a rehearsal can be as much shorter. See journal/cold-code.md.
+            "-XX:Tier4InvocationThreshold=1000",
+            "-XX:Tier4MinInvocationThreshold=120",
+            "-XX:Tier4CompileThreshold=3000",
+            "-XX:Tier3InvokeNotifyFreqLog=8",
+            "-XX:Tier3BackedgeNotifyFreqLog=11",
+            // These run once a turn or a packet, and are large. Each caller would have them compiled again.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=dontinline,halyard.*::work",
+            "-XX:CompileCommand=dontinline,halyard.*::onFrame",
+            "-XX:CompileCommand=dontinline,halyard.*::flush",
+            "-XX:CompileCommand=dontinline,io.netty.channel.AbstractChannelHandlerContext::*",
+            "-XX:CompileCommand=dontinline,io.netty.buffer.PoolArena::*");
 
     private NodeJvm() {}
 

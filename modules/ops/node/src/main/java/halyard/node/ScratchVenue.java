@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +46,10 @@ import java.util.stream.IntStream;
 
 /** A throwaway venue of one shard inside this process, on loopback ports and files that are never synced. */
 public final class ScratchVenue implements AutoCloseable {
+    /** The first firm's. */
     public static final String KEY = UUID.randomUUID().toString();
+
+    static final int FIRMS = 9;
 
     // Small files, so that checkpoints and index runs come within seconds. A long timeout, because nothing is compiled.
     private static final Tuning TUNING = new Tuning(1000, 0, 16, 1, 0);
@@ -57,6 +61,7 @@ public final class ScratchVenue implements AutoCloseable {
     private final Security security;
     private final ScratchFolder folder;
     private final List<NettyLoop> loops = new ArrayList<>();
+    private final Map<String, NettyLoop> loopsOfNodes = new HashMap<>();
     private final Map<ShardReplica, NettyLoop> replicas = new ConcurrentHashMap<>();
 
     private final List<TextAdapter> adapters = new ArrayList<>();
@@ -83,9 +88,16 @@ public final class ScratchVenue implements AutoCloseable {
         List<Instrument> instruments = IntStream.rangeClosed(1, WarmUpFlow.INSTRUMENTS)
                 .mapToObj(id -> new Instrument(id, "I" + id, id % 2 == 0 ? CENT : Step.ONE, Step.ONE))
                 .toList();
-        var firm = new Firm(1, "warm-up", 1, WarmUpFlow.ACCOUNTS, List.of(Firm.digestOf(KEY)));
+        List<Firm> firms = IntStream.rangeClosed(1, FIRMS)
+                .mapToObj(firm -> new Firm(
+                        firm,
+                        "warm-up-" + firm,
+                        (firm - 1) * WarmUpFlow.ACCOUNTS + 1,
+                        firm * WarmUpFlow.ACCOUNTS,
+                        List.of(Firm.digestOf(keyOf(firm)))))
+                .toList();
         long id = UUID.randomUUID().getLeastSignificantBits();
-        venue = new Venue(id, 1, engines, gateways, instruments, List.of(firm), Map.of(), TUNING);
+        venue = new Venue(id, 1, engines, gateways, instruments, firms, Map.of(), TUNING);
         folder = new ScratchFolder(Path.of(System.getProperty("java.io.tmpdir")));
     }
 
@@ -152,6 +164,10 @@ public final class ScratchVenue implements AutoCloseable {
         return clients;
     }
 
+    static String keyOf(int firm) {
+        return firm == 1 ? KEY : KEY + firm;
+    }
+
     public Venue venue() {
         return venue;
     }
@@ -162,6 +178,22 @@ public final class ScratchVenue implements AutoCloseable {
 
     void handOver() {
         replicas.forEach((replica, loop) -> loop.execute(replica::handOver));
+    }
+
+    /** It stays away, so the others give pledges, and compress what it lacks. */
+    void loseWest() {
+        lose(Site.WEST.toString());
+    }
+
+    /** Its clients must move to the first. */
+    void loseSecondGateway() {
+        lose(venue.gateways().get(1).name());
+    }
+
+    private void lose(String node) {
+        NettyLoop loop = Objects.requireNonNull(loopsOfNodes.get(node));
+        replicas.values().remove(loop);
+        loop.close();
     }
 
     void command(List<? extends MarketControl> controls) {
@@ -179,6 +211,7 @@ public final class ScratchVenue implements AutoCloseable {
         host.logins().follow(DirectoryPlan.of(venue), 0);
         if (hasShard) {
             NettyLoop loop = newLoop();
+            loopsOfNodes.put(node.name(), loop);
             loop.start(started -> GatewayProcess.listen(host, loop, node.address()));
         }
         for (TextAdapter adapter : textPorts) {
@@ -202,11 +235,12 @@ public final class ScratchVenue implements AutoCloseable {
 
     private void startReplica(Site site) {
         NettyLoop loop = newLoop();
+        loopsOfNodes.put(site.toString(), loop);
         loop.setBeat(TUNING.beatNs(site));
         FileDisk disk = FileDisk.scratch(folder().resolve(site.toString()));
         loop.start(started -> {
             var crew = new Crew(venue, site, started);
-            ShardReplica replica = crew.open(0, disk, ReplicaSettings.of(TUNING));
+            ShardReplica replica = crew.open(0, disk, ReplicaSettings.forWarmUp(TUNING));
             replicas.put(replica, loop);
             return crew.start(List.of(replica));
         });

@@ -11,6 +11,7 @@ import halyard.venue.Service;
 import halyard.venue.Venue;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -18,26 +19,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongConsumer;
 import javax.management.JMException;
 
 /**
- * Trades on a {@link ScratchVenue} inside a starting node until the JIT compiler has little left to do. Code that is
+ * Trades on a {@link ScratchVenue} inside a starting node so that the JIT compiler does its work first. Code that is
  * not yet compiled carries a fraction of the peak, and a spike gives no warning.
  */
 public final class WarmUp {
     private static final String WARMED_UP = "warmed up";
     private static final String GAVE_UP = "goes on without a full warm-up";
-
-    /** The first IDs are looked up on disk only in the fourth. */
-    private static final int FEWEST_ROUNDS = 5;
-
-    /** No ack waits for a feed node. */
-    private static final int FEED_ROUNDS = 2;
-
-    private static final int TEXT_ROUNDS = 3;
-
-    /** Of the compilers' work for one round. What they have left by then is rare code. */
-    private static final long QUIET_MS = 500;
 
     private static final long MAX_LOADING_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -45,6 +36,9 @@ public final class WarmUp {
 
     /** A warm-up that fails costs only speed, so it never stops the node. */
     static CompletableFuture<Void> start(Venue venue, NodeKind kind, Security security, Set<Service> services) {
+        if (venue.tuning().warmUpSeconds() > 0) {
+            OwnClasses.load(kind);
+        }
         return CompletableFuture.runAsync(() -> run(venue.tuning().warmUpSeconds(), kind, security, services), work -> {
             var thread = new Thread(work, "warm-up");
             thread.setDaemon(true);
@@ -64,9 +58,9 @@ public final class WarmUp {
         Cores.move(Cores.THIS_THREAD, Zone.OWN_THIRD);
         String outcome;
         try (var scratch = ScratchVenue.start(security.forRehearsal(), services)) {
-            boolean isQuiet = playUntilQuiet(scratch, kind, startNs + TimeUnit.SECONDS.toNanos(seconds));
+            boolean isWhole = rehearse(scratch, kind, startNs + TimeUnit.SECONDS.toNanos(seconds));
             outcome = WARMED_UP + " in " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) + " ms"
-                    + (isQuiet ? "" : ", which is all that warm_up_seconds allows");
+                    + (isWhole ? "" : ", which is all that warm_up_seconds allows");
         } catch (IOException | JMException | RuntimeException e) {
             outcome = GAVE_UP + ": " + Failures.describe(e);
         }
@@ -80,41 +74,25 @@ public final class WarmUp {
     }
 
     /** Loads most of the classes that any node runs. */
-    public static void playOneRound() throws IOException {
+    public static void playForClasses() throws IOException {
         try (var scratch = ScratchVenue.start(Security.NONE, EnumSet.allOf(Service.class))) {
-            WarmUpRound.play(scratch, new WarmUpFlow(), AttemptObserver.NONE, MAX_LOADING_NS);
+            Arrays.stream(NodeKind.values()).forEach(OwnClasses::load);
+            roundsOf(NodeKind.GATEWAY, scratch, new WarmUpFlow()).forEach(round -> round.accept(MAX_LOADING_NS));
         }
     }
 
     /** The compilers finish what each round gave them before the next is played. Returns false if the time ran out. */
-    private static boolean playUntilQuiet(ScratchVenue scratch, NodeKind kind, long endNs)
-            throws IOException, JMException {
+    private static boolean rehearse(ScratchVenue scratch, NodeKind kind, long endNs) throws IOException, JMException {
         Compilers.spare(stageOf(kind), scratch.folder());
         var compilers = new Compilers();
         var flow = new WarmUpFlow();
-        Runnable round = () -> WarmUpRound.play(scratch, flow, AttemptObserver.NONE, endNs - System.nanoTime());
         compilers.moveTo(Zone.OWN_THIRD);
         try {
-            for (int played = 1; System.nanoTime() < endNs; played++) {
-                long workedMs = compilers.workedMs();
-                if (kind == NodeKind.FEED) {
-                    WarmUpAudience.watch(scratch, round);
-                } else {
-                    round.run();
-                }
+            for (LongConsumer round : roundsOf(kind, scratch, flow)) {
+                round.accept(endNs - System.nanoTime());
                 compilers.awaitIdle(endNs);
-                if (kind == NodeKind.FEED && played == FEED_ROUNDS) {
-                    return true;
-                }
-                if (played >= FEWEST_ROUNDS && compilers.workedMs() - workedMs <= QUIET_MS) {
-                    // They come last, so that a slow machine's limit cuts them, and not the binary path's.
-                    for (int left = kind == NodeKind.GATEWAY ? TEXT_ROUNDS : 0; left > 0; left--) {
-                        WarmUpTextRound.play(scratch, flow, endNs - System.nanoTime());
-                        compilers.awaitIdle(endNs);
-                    }
-                    return true;
-                }
             }
+            return System.nanoTime() < endNs;
         } catch (CompletionException e) {
             if (!(e.getCause() instanceof TimeoutException)) {
                 throw e;
@@ -123,6 +101,20 @@ public final class WarmUp {
             compilers.moveTo(Zone.LAST_THIRD);
         }
         return false;
+    }
+
+    /** Each takes its time limit. A slow machine's limit cuts the last, so those matter least. */
+    private static List<LongConsumer> roundsOf(NodeKind kind, ScratchVenue scratch, WarmUpFlow flow) {
+        LongConsumer calm = limitNs -> WarmUpRound.play(scratch, flow, AttemptObserver.NONE, limitNs);
+        LongConsumer storm = limitNs -> WarmUpStorm.play(scratch, AttemptObserver.NONE, limitNs);
+        LongConsumer text = limitNs -> WarmUpTextRound.play(scratch, flow, limitNs);
+        LongConsumer first = calm.andThen(unused -> scratch.loseWest());
+        return switch (kind) {
+            case ENGINE -> List.of(first, calm, storm);
+            case GATEWAY, LINK -> List.of(first, calm, storm, text);
+            // No ack waits for a feed node.
+            case FEED -> List.of(limitNs -> WarmUpAudience.watch(scratch, () -> calm.accept(limitNs)));
+        };
     }
 
     /** The code that only the scratch venue runs in this kind of node. */

@@ -18,7 +18,7 @@ final class WarmUpFlow {
     private static final int KEPT = 2048;
 
     /** Plain orders' code is compiled by then, with no regard for the others. */
-    static final int ROUND_OF_TERMS = 4;
+    static final int ROUND_OF_TERMS = 2;
 
     static final long MIDDLE_PRICE = 10_000;
     private static final ActionKind[] CHANGES = {

@@ -30,11 +30,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class WarmUpRound implements Duty {
     private static final int WINDOW = 12;
-    private static final int HANDOVER_AT = 4000;
-    private static final int LATE_LOGON_AT = 10_000;
-    private static final int BURST_AT = 12_000;
+    private static final int HANDOVER_AT = 3000;
+    private static final int LATE_LOGON_AT = 5000;
+    private static final int BURST_AT = 6000;
     /** More than a gateway may have in flight, so that its queue is used. */
-    private static final int BURST = 4000;
+    private static final int BURST = 3000;
 
     private static final int ACTIONS = BURST_AT + BURST;
     private static final int TRADERS = 4;

@@ -68,6 +68,25 @@ class WarmUpRoundTest implements AttemptObserver {
 
     @Test
     @Timeout(120)
+    void aStormWithWestAwaySweepsCancelsAndRepeatsAndLeavesAGatewayThatServes() throws IOException {
+        try (var scratch = ScratchVenue.start(Security.NONE, TEXT)) {
+            var flow = new WarmUpFlow();
+            WarmUpRound.play(scratch, flow, AttemptObserver.NONE, TimeUnit.SECONDS.toNanos(60));
+            scratch.loseWest();
+
+            WarmUpStorm.play(scratch, this, TimeUnit.SECONDS.toNanos(60));
+
+            assertThat(invalid).isEmpty();
+            assertThat(outcomes).contains(Outcome.RESTED, Outcome.CANCELLED);
+            assertThat(fills).isGreaterThan(100);
+            assertThat(oldestRepeat).isPositive();
+            assertThat(WarmUpTextRound.play(scratch, flow, TimeUnit.SECONDS.toNanos(60)))
+                    .allMatch(count -> count > 0);
+        }
+    }
+
+    @Test
+    @Timeout(120)
     void aTextRoundGivesEachPortThousandsOfAnswers() throws IOException {
         try (var scratch = ScratchVenue.start(Security.NONE, TEXT)) {
             var flow = new WarmUpFlow();
@@ -90,7 +109,7 @@ class WarmUpRoundTest implements AttemptObserver {
 
     @Test
     void theCompilersAreFoundAmongTheThreads() {
-        assertThat(new Compilers().workedMs()).isPositive();
+        assertThat(new Compilers().count()).isPositive();
     }
 
     @Test
