@@ -262,6 +262,7 @@
     <field name="holdsPledgeOf" id="402" type="uint8" description="One more than the site whose pledge it holds, or 0."/>
     <field name="trailsWholeFrom" id="230" type="int64" description="MatchedState.trailsWholeFrom."/>
     <field name="featureLevel" id="430" type="uint8" sinceVersion="9" description="The level in force, as far as it has matched."/>
+    <field name="callsForGateways" id="440" type="Bool" sinceVersion="9" description="It has no gateway, or has only just started itself, so none should wait for its warm-up."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

@@ -254,6 +254,7 @@ public final class Replies {
             Replication replication,
             Progress state,
             long openOrders,
+            boolean hasGateway,
             long heardNs,
             long nowNs,
             long wallMicros,
@@ -279,6 +280,7 @@ public final class Replies {
                 .missedCloses(state.missedCloses)
                 .trailsWholeFrom(state.trailsWholeFrom)
                 .featureLevel((short) state.featureLevel)
+                .callsForGateways(replication.isWarming() || !hasGateway ? Bool.YES : Bool.NO)
                 .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)
                 .counts(replication.counts() ? Bool.YES : Bool.NO)
                 .tenancy(replication.tenancies().own());

@@ -212,6 +212,10 @@ public final class Replication {
         self.warming = warming;
     }
 
+    public boolean isWarming() {
+        return self.warming;
+    }
+
     /** For tests of old histories: start records name this level, so that matching goes as an earlier release's did. */
     public void writeAtLevel(int level) {
         self.heldLevel = level;

@@ -108,11 +108,11 @@ public final class LocalCluster {
         readiness.await(patience);
         if (started.size() == nodes.size() && faults().equals(NetworkFaults.NONE)) {
             Settling.await(this, started);
-            // An engine serves while it warms up.
+            // Engines and gateways serve while they warm up.
             Wait.until(
                     Duration.ofSeconds(venue().tuning().warmUpSeconds()),
                     () -> started.stream()
-                            .filter(node -> node.kind() == NodeKind.ENGINE)
+                            .filter(node -> node.kind() != NodeKind.LINK)
                             .allMatch(node -> processes.hasEndedWarmUp(node.name())));
             readiness.await(patience).parallelStream().forEach(this::sendHome);
             readiness.await(patience);

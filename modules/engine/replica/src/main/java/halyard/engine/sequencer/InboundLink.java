@@ -105,6 +105,10 @@ public final class InboundLink implements LinkHandler {
         return pings && (link.isFrom(Role.GATEWAY) || link.isFrom(Role.FEED));
     }
 
+    boolean bringsOrders() {
+        return pings && link.isFrom(Role.GATEWAY);
+    }
+
     /** The highest feature level that the other end knows. */
     int level() {
         return level;
@@ -130,14 +134,15 @@ public final class InboundLink implements LinkHandler {
         }
     }
 
-    void sendStatus(Phase phase, boolean diskIsStuck, long openOrders, String note, long nowNs) {
+    void sendStatus(Phase phase, boolean diskIsStuck, long openOrders, boolean hasGateway, String note, long nowNs) {
         statusDue = false;
         if (requests == null) {
             return;
         }
         Phase shown = diskIsStuck && (phase == Phase.BACKUP || phase == Phase.SEEKING) ? Phase.STUCK : phase;
         long micros = desk.replication.clock().microsAt(nowNs);
-        replies.status(shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, note);
+        replies.status(
+                shown, desk.replication, desk.matcher.progress, openOrders, hasGateway, heardNs, nowNs, micros, note);
     }
 
     void flush() {

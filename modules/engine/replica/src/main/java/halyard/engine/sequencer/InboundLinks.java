@@ -37,6 +37,8 @@ public final class InboundLinks {
 
     private long nextRepeatNs;
     private int oldestGateway = Levels.NO_GATEWAY;
+    /** As of the last visit. A feed node doesn't count. */
+    private boolean hasGateway;
     /** Other turns visit no link, so they cost the same however many there are. */
     private boolean needsVisit;
 
@@ -118,6 +120,7 @@ public final class InboundLinks {
     private boolean visit(int mostStatuses, boolean diskIsStuck, long nowNs, long ownPauseNs) {
         needsVisit = false;
         int gateways = 0;
+        boolean anyBringsOrders = false;
         int statuses = 0;
         oldestGateway = Levels.NO_GATEWAY;
         for (int i = all.size() - 1; i >= 0; i--) {
@@ -128,12 +131,14 @@ public final class InboundLinks {
             }
             needsVisit |= inboundLink.work(nowNs, ownPauseNs);
             if (inboundLink.isStatusDue() && statuses++ < mostStatuses) {
-                inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), announcedNote, nowNs);
+                inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), hasGateway, announcedNote, nowNs);
             }
             if (inboundLink.isLiveGateway()) {
                 oldestGateway = gateways++ == 0 ? inboundLink.level() : Math.min(oldestGateway, inboundLink.level());
+                anyBringsOrders = anyBringsOrders || inboundLink.bringsOrders();
             }
         }
+        hasGateway = anyBringsOrders;
         desk.replication().setGateways(gateways);
         needsVisit |= statuses > mostStatuses;
         return statuses > mostStatuses;
@@ -147,7 +152,7 @@ public final class InboundLinks {
             nextRepeatNs = nowNs + statusIntervalNs;
             for (InboundLink inboundLink : all) {
                 if (inboundLink.isLiveGateway() && !inboundLink.rests() && !inboundLink.isFinished()) {
-                    inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), announcedNote, nowNs);
+                    inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), hasGateway, announcedNote, nowNs);
                     inboundLink.flush();
                 }
             }
