@@ -187,18 +187,27 @@ public final class LocalCluster {
                     .filter(node -> !isRunning(node) && !leftOut.contains(node.name()))
                     .forEach(missing::add);
             missing.forEach(node -> node.requireFreePorts("stop what holds it"));
-            // Links come first, so that no node slips through a cut before its relay knows of it.
             List<Node> relays = missing.stream()
                     .filter(node -> node.kind() == NodeKind.LINK)
                     .toList();
             relays.forEach(this::start);
-            new Readiness(this, processes, relays).awaitListening(patience);
-            apply(faults().withPowerBack());
+            Runnable tellRelays = () -> {
+                new Readiness(this, processes, relays).awaitListening(patience);
+                apply(faults().withPowerBack());
+            };
+            // No node may slip through a cut before its relay knows of it.
+            boolean linksComeFirst = !faults().equals(NetworkFaults.NONE);
+            if (linksComeFirst) {
+                tellRelays.run();
+            }
             if (missing.size() - relays.size() > 1
                     && nodes.stream().anyMatch(node -> node.kind() == NodeKind.ENGINE && isRunning(node))) {
                 ReturnWatch.announce(paths);
             }
             missing.stream().filter(node -> node.kind() != NodeKind.LINK).forEach(this::start);
+            if (!linksComeFirst) {
+                tellRelays.run();
+            }
         });
         return missing;
     }

@@ -2,6 +2,7 @@ package halyard.node;
 
 import halyard.client.AttemptObserver;
 import halyard.orders.Action;
+import halyard.orders.Site;
 import halyard.runtime.Cores;
 import halyard.runtime.Failures;
 import halyard.runtime.NettyLoop;
@@ -32,27 +33,55 @@ public final class WarmUp {
 
     private static final long MAX_LOADING_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** For a replay that goes on and on. See {@link FirstShardWatch}. */
+    private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** The scratch venue keeps about 120 MB, which the limits of a gateway with a smaller heap leave no room for. */
+    private static final long HEAP_BYTES_TO_SERVE_MEANWHILE = 512 << 20;
+
+    /** @param called completes if the venue needs a gateway before that end */
+    record Progress(CompletableFuture<Void> ended, CompletableFuture<Boolean> called) {
+        void awaitGatewaysTurn() {
+            boolean hasRoom = Runtime.getRuntime().maxMemory() >= HEAP_BYTES_TO_SERVE_MEANWHILE;
+            (hasRoom ? CompletableFuture.anyOf(ended, called) : ended).join();
+        }
+    }
+
     private WarmUp() {}
 
     /** A warm-up that fails costs only speed, so it never stops the node. */
-    static CompletableFuture<Void> start(Venue venue, NodeKind kind, Security security, Set<Service> services) {
-        if (venue.tuning().warmUpSeconds() > 0) {
-            OwnClasses.load(kind);
-        }
-        return CompletableFuture.runAsync(() -> run(venue.tuning().warmUpSeconds(), kind, security, services), work -> {
-            var thread = new Thread(work, "warm-up");
-            thread.setDaemon(true);
-            thread.start();
-        });
-    }
-
-    private static void run(int seconds, NodeKind kind, Security security, Set<Service> services) {
+    static Progress start(Venue venue, Site site, NodeKind kind, Security security, Set<Service> services) {
+        int seconds = venue.tuning().warmUpSeconds();
+        var called = new CompletableFuture<Boolean>();
         if (seconds == 0) {
             if (kind == NodeKind.GATEWAY && !services.isEmpty()) {
                 loadClasses(services);
             }
-            return;
+            return new Progress(CompletableFuture.completedFuture(null), called);
         }
+        OwnClasses.load(kind);
+        Runnable watchAndRun = () -> {
+            var mayBegin = new CompletableFuture<Boolean>().completeOnTimeout(false, MAX_WAIT_NS, TimeUnit.NANOSECONDS);
+            try (var loop =
+                    new NettyLoop("warm-up", 0, failure -> System.out.println("can't watch the venue: " + failure))) {
+                loop.secureWith(security);
+                loop.mute();
+                loop.start(started -> new FirstShardWatch(
+                        started, venue, site, () -> mayBegin.complete(true), () -> called.complete(true)));
+                mayBegin.join();
+                run(seconds, kind, security, services);
+            }
+        };
+        return new Progress(CompletableFuture.runAsync(watchAndRun, WarmUp::startThread), called);
+    }
+
+    private static void startThread(Runnable work) {
+        var thread = new Thread(work, "warm-up");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private static void run(int seconds, NodeKind kind, Security security, Set<Service> services) {
         long startNs = System.nanoTime();
         // On one machine, a site that comes back leaves the other cores to the sites that serve.
         Cores.move(Cores.THIS_THREAD, Zone.OWN_THIRD);

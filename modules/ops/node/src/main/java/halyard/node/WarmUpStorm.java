@@ -139,7 +139,7 @@ final class WarmUpStorm implements Duty {
         action.side = turn % 7 < 4 ? Side.BUY : Side.SELL;
         long behind = 1 + 31L * number % PRICES;
         action.price = WarmUpFlow.MIDDLE_PRICE + (action.side == Side.BUY ? -behind : behind);
-        action.quantity = 1 + number % 5;
+        action.quantity = 1L + number % 5;
         action.timeInForce = TimeInForce.GTC;
         return clients.get(session);
     }

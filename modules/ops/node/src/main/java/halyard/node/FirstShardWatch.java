@@ -5,8 +5,6 @@ import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import halyard.runtime.NettyLoop;
-import halyard.runtime.Security;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
@@ -16,54 +14,45 @@ import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.venue.Venue;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 
 /**
- * Hears from the first shard whether a gateway that is still warming up should serve already. While warm ones serve, it would only
- * slow their clients. When none does, its wait helps nobody. See journal/cold-code.md.
+ * Tells a starting node two things. One is when to warm up: when all nodes start, their warm-ups would hold up the first election and
+ * replay for seconds. The other is whether the venue calls for a gateway that is still cold. While warm ones serve, that would only slow
+ * their clients. See journal/cold-code.md.
  */
-final class CallForGateways implements Duty {
+final class FirstShardWatch implements Duty {
     private static final int SHARD = 0;
     private static final int MAX_FRAME_LENGTH = 64 << 10;
     private static final long REDIAL_NS = 100_000_000;
 
-    /** The warm-up's venue keeps about 120 MB, which a smaller heap's limits leave no room for. */
-    private static final long HEAP_BYTES_FOR_BOTH = 512 << 20;
+    private static final long WAIT_FOR_OTHERS_NS = 3_000_000_000L;
+    private static final long REPLAY_BYTES = 1 << 20;
 
     private final Loop loop;
     private final Venue venue;
     private final Site site;
+    private final Runnable onTimeToWarmUp;
     private final Runnable onCall;
     private final List<Replica> replicas;
+    private final long aloneNs;
 
-    CallForGateways(Loop loop, Venue venue, Site site, Runnable onCall) {
+    FirstShardWatch(Loop loop, Venue venue, Site site, Runnable onTimeToWarmUp, Runnable onCall) {
         this.loop = loop;
         this.venue = venue;
         this.site = site;
+        this.onTimeToWarmUp = onTimeToWarmUp;
         this.onCall = onCall;
+        aloneNs = loop.nanoTime() + WAIT_FOR_OTHERS_NS;
         replicas = Arrays.stream(Site.values()).map(Replica::new).toList();
-    }
-
-    /** Blocks until the call or the warm-up's end, and returns whether it was the call. */
-    static boolean comesBefore(CompletableFuture<Void> warmUp, Venue venue, Site site, Security security) {
-        if (venue.tuning().warmUpSeconds() == 0 || Runtime.getRuntime().maxMemory() < HEAP_BYTES_FOR_BOTH) {
-            warmUp.join();
-            return false;
-        }
-        var call = new CompletableFuture<Boolean>();
-        try (var loop =
-                new NettyLoop("warm-up", 0, failure -> System.out.println("can't ask the shards: " + failure))) {
-            loop.secureWith(security);
-            loop.mute();
-            loop.start(started -> new CallForGateways(started, venue, site, () -> call.complete(true)));
-            CompletableFuture.anyOf(warmUp, call).join();
-        }
-        return call.isDone();
     }
 
     @Override
     public long work(long nowNs) {
+        if (replicas.stream().anyMatch(replica -> replica.leads && !replica.replays)
+                || (nowNs >= aloneNs && replicas.stream().noneMatch(replica -> replica.replays))) {
+            onTimeToWarmUp.run();
+        }
         // The near two are heard before their election is over, so the gateway starts meanwhile.
         if (replicas.stream().anyMatch(replica -> replica.calls && replica.leads)
                 || venue.geography().near().stream().allMatch(near -> replicas.get(near.ordinal()).calls)) {
@@ -71,8 +60,7 @@ final class CallForGateways implements Duty {
         }
         return replicas.stream()
                 .mapToLong(replica -> replica.dialIfDue(nowNs))
-                .min()
-                .orElseThrow();
+                .reduce(nowNs < aloneNs ? aloneNs : Long.MAX_VALUE, Math::min);
     }
 
     /** It sends no ping, which would count it as a gateway, so the replica closes its link every few seconds. */
@@ -81,6 +69,7 @@ final class CallForGateways implements Duty {
         private long dialNs;
         private boolean calls;
         private boolean leads;
+        private boolean replays;
 
         Replica(Site seat) {
             this.seat = seat;
@@ -112,12 +101,15 @@ final class CallForGateways implements Duty {
                 var status = new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, header);
                 calls = status.callsForGatewaysRaw() == Bool.YES.value();
                 leads = status.phase() == Phase.PRIMARY;
+                replays = status.lagBytes() > REPLAY_BYTES;
             }
         }
 
         @Override
         public void onClosed(Link link) {
             calls = false;
+            leads = false;
+            replays = false;
             dialNs = loop.nanoTime() + REDIAL_NS;
         }
     }

@@ -1,5 +1,6 @@
 package halyard.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.engine.ReplicaSettings;
@@ -24,7 +25,7 @@ import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
-class CallForGatewaysTest {
+class FirstShardWatchTest {
     private static final long MS = 1_000_000;
     /** Longer than a replica keeps a link that sends no ping. */
     private static final long LONG_NS = 12_000 * MS;
@@ -44,6 +45,7 @@ class CallForGatewaysTest {
     private final FakeWorld world = new FakeWorld(1);
     private final Map<Site, FakeLoop> engines = new EnumMap<>(Site.class);
     private final Map<Site, ShardReplica> replicas = new EnumMap<>(Site.class);
+    private boolean mayWarmUp;
     private boolean isCalled;
 
     @Test
@@ -56,6 +58,10 @@ class CallForGatewaysTest {
         serve(Role.GATEWAY);
 
         assertThat(world.runUntil(() -> isCalled, 200 * MS)).isTrue();
+        assertThat(mayWarmUp).isFalse();
+
+        startEngine(Site.WEST, true);
+        assertThat(world.runUntil(() -> mayWarmUp, 1000 * MS)).isTrue();
     }
 
     @Test
@@ -72,6 +78,16 @@ class CallForGatewaysTest {
     }
 
     @Test
+    void aNodeThatIsAloneWarmsUpAfterThreeSeconds() {
+        startGateway();
+        world.runFor(2900 * MS);
+        assertThat(mayWarmUp).isFalse();
+
+        assertThat(world.runUntil(() -> mayWarmUp, 200 * MS)).isTrue();
+        assertThat(isCalled).isFalse();
+    }
+
+    @Test
     void aFeedNodeServesNoOrders() {
         startWarmVenue();
         serve(Role.FEED);
@@ -84,12 +100,12 @@ class CallForGatewaysTest {
     void aReturningSitesColdEngineCallsOnlyOnceItLeads() {
         startWarmVenue();
         serve(Role.GATEWAY);
-        replicas.get(Site.SOUTH).setWarming(true);
+        requireNonNull(replicas.get(Site.SOUTH)).setWarming(true);
         startGateway();
         world.runFor(LONG_NS);
         assertThat(isCalled).isFalse();
 
-        engines.get(Site.NORTH).kill();
+        requireNonNull(engines.get(Site.NORTH)).kill();
 
         assertThat(world.runUntil(() -> isCalled, 2000 * MS)).isTrue();
     }
@@ -112,7 +128,8 @@ class CallForGatewaysTest {
 
     private void startGateway() {
         world.newLoop("starting", Site.SOUTH.ordinal())
-                .start(loop -> new CallForGateways(loop, VENUE, Site.SOUTH, () -> isCalled = true));
+                .start(loop ->
+                        new FirstShardWatch(loop, VENUE, Site.SOUTH, () -> mayWarmUp = true, () -> isCalled = true));
     }
 
     /** A node that keeps a link to each running replica. */
@@ -124,7 +141,7 @@ class CallForGatewaysTest {
                     .map(site -> loop.connect(VENUE.replicaAddress(0, site), 1 << 16, new Greeter()))
                     .toList();
             return nowNs -> {
-                links.stream().filter(Link::isOpen).forEach(CallForGatewaysTest::ping);
+                links.stream().filter(Link::isOpen).forEach(FirstShardWatchTest::ping);
                 return nowNs + 40 * MS;
             };
         });
