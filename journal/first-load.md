@@ -1,5 +1,7 @@
 # A new venue's first load
 
+[The rounds and their end have since changed](cold-code.md).
+
 ## The problem
 
 A first spike of 10 s had a p99 of 20 to 29 ms, and a later one about 9 ([the gateway's cores](gateway-cores.md#in-a-cluster)). All twelve nodes used their whole 12 s of warm-up.
