@@ -62,7 +62,7 @@ final class Attempt extends Lane.Entry {
     boolean wasSentLate;
     boolean isInWindow;
     boolean isExcess;
-    Triage.Finding finding = Triage.Finding.NOT_OPEN;
+    Finding finding = Finding.NOT_OPEN;
 
     /** If it has left the ring, the number that it was sent with, until it gets another. Otherwise 0. */
     long ringNumber;

@@ -271,7 +271,7 @@ final class Backlog {
         if (attempt.action.kind == ActionKind.CANCEL) {
             triage.add(attempt);
         } else {
-            attempt.finding = Triage.Finding.NOT_OPEN;
+            attempt.finding = Finding.NOT_OPEN;
         }
     }
 

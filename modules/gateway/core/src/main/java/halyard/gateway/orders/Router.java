@@ -347,7 +347,7 @@ final class Router {
     }
 
     private void onFinding(Attempt cancel) {
-        if (cancel.finding == Triage.Finding.OPEN) {
+        if (cancel.finding == Finding.OPEN) {
             backlog.unpace(cancel);
         } else if (backlog.hasPaced(cancel) && !attempts.keepsPaced(cancel.owner())) {
             rejects.giveUp(cancel);
@@ -357,7 +357,7 @@ final class Router {
     private void sendOnCredit(Attempt attempt) {
         attempt.wasSentLate = pacing.isLate(attempt);
         if (backlog.hasPaced(attempt)) {
-            if (attempt.wasSentLate && attempt.finding == Triage.Finding.NOT_OPEN) {
+            if (attempt.wasSentLate && attempt.finding == Finding.NOT_OPEN) {
                 rejects.giveUp(attempt);
                 return;
             }

@@ -15,14 +15,6 @@ import org.jspecify.annotations.Nullable;
  * moves a cancel ahead, so a stale one changes no outcome.
  */
 final class Triage {
-    enum Finding {
-        AWAITED,
-        /** Its order is open, or on its way from this gateway. */
-        OPEN,
-        /** Also for a reduce, and where the replica can't be asked. */
-        NOT_OPEN
-    }
-
     private static final int CANCELS_A_QUERY = 256;
     /** About a millisecond of its matcher's time. */
     private static final int MAX_ASKED = 8192;
