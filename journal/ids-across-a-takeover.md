@@ -1,9 +1,13 @@
 # IDs across a takeover
 
+**Nodes have this off.** The table decides duplicates, so we had agreed to keep it only if its mutants, 20,000 seeds and the audit pass. The ten mutants are caught.
+But about 3 seeds in 1,000 failed, and so does [the audit beside a spike](audit.md). None of the failures that were traced has to do with the table. The seeds keep it on, and `ReplicaSettings.of` is the one place to turn it on for nodes.
+The figures below are with it on.
+
 ## The problem
 
 A primary's sequencer keeps the shard's latest IDs in a table, by default 4 million. It must ask the matcher about any other, and *holds* the attempt meanwhile, with all that its session sends after it.
-Until 0.5.0 a new primary began with that table empty. So a storm of cancels that came with a takeover was nearly all held.
+A new primary begins with that table empty. So a storm of cancels that comes with a takeover is nearly all held.
 
 A throwaway build counted, in one run each of `storm-loss` at 400,000 a second, with 32 cores to itself. The flow is that of aadd6296, and `check` passed in both.
 

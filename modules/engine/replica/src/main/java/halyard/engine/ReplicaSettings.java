@@ -17,6 +17,9 @@ import halyard.venue.Tuning;
  * @param markEvery the positions between two comparisons of state; it must be the same on all replicas
  * @param reservedDiskBytes the free space below which a disk is nearly full, besides what closing its orders needs
  * @param maxOpenOrders the resting orders that its memory has room for
+ * @param keepsIdsOnBackups whether a new primary starts with the latest IDs, which spares a storm after a takeover seconds of
+ *     rejects. Those IDs decide duplicates, so nodes leave it off until 20,000 seeds and the audit pass. The seeds have it on.
+ *     See journal/ids-across-a-takeover.md
  */
 public record ReplicaSettings(
         JournalSettings journal,
@@ -29,7 +32,8 @@ public record ReplicaSettings(
         int chunkBytes,
         int markEvery,
         long reservedDiskBytes,
-        long maxOpenOrders) {
+        long maxOpenOrders,
+        boolean keepsIdsOnBackups) {
 
     /** Enough for all that may be in flight. */
     private static final int FEWEST_LATEST_IDS = 1 << 18;
@@ -56,7 +60,8 @@ public record ReplicaSettings(
                 128 << 10,
                 1 << 14,
                 2L << 30,
-                maxOpenOrders);
+                maxOpenOrders,
+                false);
     }
 
     public ReplicaSettings withMaxOpenOrders(long orders) {
@@ -79,7 +84,8 @@ public record ReplicaSettings(
                 chunkBytes,
                 markEvery,
                 reservedDiskBytes,
-                orders);
+                orders,
+                keepsIdsOnBackups);
     }
 
     /** How many attempts are released to a gateway at a time. */
@@ -123,6 +129,7 @@ public record ReplicaSettings(
                 256,
                 16,
                 1 << 20,
-                Integer.MAX_VALUE);
+                Integer.MAX_VALUE,
+                true);
     }
 }

@@ -309,6 +309,7 @@ class AdmissionTest {
                 usual.chunkBytes(),
                 usual.markEvery(),
                 usual.reservedDiskBytes(),
-                usual.maxOpenOrders());
+                usual.maxOpenOrders(),
+                true);
     }
 }

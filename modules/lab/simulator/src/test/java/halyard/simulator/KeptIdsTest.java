@@ -43,7 +43,8 @@ final class KeptIdsTest extends Scenario {
                 tiny.chunkBytes(),
                 tiny.markEvery(),
                 tiny.reservedDiskBytes(),
-                tiny.maxOpenOrders());
+                tiny.maxOpenOrders(),
+                true);
     }
 
     @Test

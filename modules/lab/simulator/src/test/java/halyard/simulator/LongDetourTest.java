@@ -30,7 +30,8 @@ final class LongDetourTest extends Scenario {
                 tiny.chunkBytes(),
                 tiny.markEvery(),
                 tiny.reservedDiskBytes(),
-                tiny.maxOpenOrders());
+                tiny.maxOpenOrders(),
+                true);
     }
 
     @Test

@@ -37,7 +37,8 @@ final class NarrowLinkTest extends Scenario {
                 128 << 10,
                 1 << 14,
                 1 << 20,
-                Integer.MAX_VALUE);
+                Integer.MAX_VALUE,
+                true);
     }
 
     /** One that had moved would read it over the link too. */

@@ -50,7 +50,8 @@ abstract class PlainScenario {
                 tiny.chunkBytes(),
                 tiny.markEvery(),
                 tiny.reservedDiskBytes(),
-                tiny.maxOpenOrders());
+                tiny.maxOpenOrders(),
+                true);
     }
 
     static int firstInstrumentOn(int shard, int shards) {

@@ -56,7 +56,8 @@ final class ResentCancelsTest extends MarketScenario {
                 tiny.chunkBytes(),
                 tiny.markEvery(),
                 tiny.reservedDiskBytes(),
-                tiny.maxOpenOrders());
+                tiny.maxOpenOrders(),
+                true);
     }
 
     @BeforeEach

@@ -289,7 +289,7 @@ final class SeenGuardTest extends PlainScenario {
 
         heal();
 
-        assertThat(cancelsHeardBy(watcher)).doesNotContain("sharers");
+        assertThat(cancelsHeardBy(watcher)).allMatch("untied"::equals);
     }
 
     @Test

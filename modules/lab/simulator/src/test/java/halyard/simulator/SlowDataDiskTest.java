@@ -26,7 +26,8 @@ final class SlowDataDiskTest extends Scenario {
                 tiny.chunkBytes(),
                 tiny.markEvery(),
                 tiny.reservedDiskBytes(),
-                tiny.maxOpenOrders());
+                tiny.maxOpenOrders(),
+                true);
     }
 
     @Test

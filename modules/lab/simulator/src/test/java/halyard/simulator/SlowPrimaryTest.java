@@ -26,7 +26,8 @@ final class SlowPrimaryTest extends Scenario {
                 tiny.chunkBytes(),
                 tiny.markEvery(),
                 tiny.reservedDiskBytes(),
-                tiny.maxOpenOrders());
+                tiny.maxOpenOrders(),
+                true);
     }
 
     @Test

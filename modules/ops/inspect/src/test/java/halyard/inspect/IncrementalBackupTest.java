@@ -127,7 +127,8 @@ class IncrementalBackupTest {
                 tiny.chunkBytes(),
                 tiny.markEvery(),
                 tiny.reservedDiskBytes(),
-                tiny.maxOpenOrders());
+                tiny.maxOpenOrders(),
+                true);
         var shard = new TradingShard(root.resolve("live"), neverCheckpoints);
         backUp(shard, 0, 2500, "first", null);
         backUp(shard, 2500, 2600, "second", "first");

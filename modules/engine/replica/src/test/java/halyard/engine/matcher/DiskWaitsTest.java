@@ -205,6 +205,7 @@ class DiskWaitsTest {
                 tiny.chunkBytes(),
                 tiny.markEvery(),
                 tiny.reservedDiskBytes(),
-                tiny.maxOpenOrders());
+                tiny.maxOpenOrders(),
+                true);
     }
 }

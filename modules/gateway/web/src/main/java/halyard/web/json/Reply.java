@@ -22,9 +22,7 @@ public interface Reply {
 
     void invalid(String reason);
 
-    default void unknown() {
-        answer(Reports.unknown());
-    }
+    void unknown();
 
     /** For a request that no shard has seen. To a resubmission, OVERLOAD would say that its ID has no outcome. */
     default void turnAway(boolean isResubmission, RejectCause cause, int retryAfterMs) {

@@ -115,5 +115,10 @@ final class SocketAnswers {
         public void invalid(String reason) {
             SocketAnswers.this.invalid(request, reason);
         }
+
+        @Override
+        public void unknown() {
+            answer(Reports.unknown());
+        }
     }
 }

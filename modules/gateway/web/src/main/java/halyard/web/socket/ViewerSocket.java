@@ -64,6 +64,11 @@ final class ViewerSocket extends JsonSocket implements Viewer.Output, Reply {
     }
 
     @Override
+    public void unknown() {
+        answer(Reports.unknown());
+    }
+
+    @Override
     public void onClosed() {
         if (viewer != null) {
             viewer.close();
