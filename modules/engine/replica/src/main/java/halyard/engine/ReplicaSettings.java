@@ -113,7 +113,8 @@ public record ReplicaSettings(
                 usual.chunkBytes,
                 usual.markEvery,
                 usual.reservedDiskBytes,
-                usual.maxOpenOrders);
+                usual.maxOpenOrders,
+                keepsIdsOnBackups);
     }
 
     /** So small that a few hundred actions reach every limit. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.client.Retries;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeDisk;
 import halyard.history.HistorySettings;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -120,12 +121,13 @@ final class KeptIdsTest extends Scenario {
         cut(north, west);
         cut(south, west);
         slowSyncs(north, 2 * SECOND);
-        send(north, 1); // Its write keeps the others off North's disk.
-        world.runFor(5 * MS);
+        FakeDisk beforeTheTail = north.disk.copy();
         List<Action> lost = Stream.generate(this::bid).limit(20).toList();
         strand(south, client, lost);
         isolate(south);
-        restartProcess(north);
+        north.kill();
+        north.disk.restore(beforeTheTail); // A process that is killed may or may not finish its write.
+        north.startIfDown();
         join(north, west);
         runUntil("North's new epoch", 5 * SECOND, () -> north.isIn(Phase.PRIMARY));
         network.heal();
