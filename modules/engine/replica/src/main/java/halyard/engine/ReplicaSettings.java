@@ -114,7 +114,7 @@ public record ReplicaSettings(
                 usual.markEvery,
                 usual.reservedDiskBytes,
                 usual.maxOpenOrders,
-                keepsIdsOnBackups);
+                usual.keepsIdsOnBackups);
     }
 
     /** So small that a few hundred actions reach every limit. */
