@@ -46,6 +46,8 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The spike and a crowd, timed against release 0.3.0. |
 | [session-records](session-records.md) | Marks, names and last reports in the matched state, and what "from now" means. |
 | [storms](storms.md) | Where the rejects after a site's loss come from, and shedding that fed itself. |
+| [loss-in-a-storm](loss-in-a-storm.md) | Losing a site in a storm, among sweeps. |
+| [ids-across-a-takeover](ids-across-a-takeover.md) | Backups that note the latest IDs, and why nodes have that off. |
 | [site-return](site-return.md) | The parts of the ack gap, and why a site's return rejected orders. |
 | [starvation](starvation.md) | Telling a sequencer that gets no core from a dead site. |
 | [catch-up](catch-up.md) | How thousands of sessions that come back share their passes over the history. |
@@ -101,7 +103,10 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [crowd-tail](crowd-tail.md) | Where the tail of 10,000 sessions comes from, gaps between turns, and cores for a crowd. |
 | [uplink](uplink.md) | One set of links, credit and events for all of a gateway's threads, and what its hops cost. Since removed. |
 | [gateway-cores](gateway-cores.md) | Few threads for all protocols, each with its own links, and housekeeping from one tick. |
-| [first-load](first-load.md) | A warm-up that goes by counts, and ends when the compilers are quiet. |
+| [first-load](first-load.md) | A warm-up that goes by counts. |
+| [cold-code](cold-code.md) | A shorter warm-up with a storm in it, and gateways that serve cold when no other does. |
+| [long-turns](long-turns.md) | Which of the matcher's turns are long, and sending a sweep's fills as they are made. |
+| [gateway-tail](gateway-tail.md) | Sweeps only for the links that they concern, a spare core for a lost site's crowd, and what 0.6.0's fixes cost. |
 | [feed nodes](feed-nodes.md) | One log of the public feed for all of a node's threads, rounds of writes, and streams for people. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [text-simulator](text-simulator.md) | How FIX, HTTP and WebSocket came into the simulator, and what that found. |

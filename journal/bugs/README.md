@@ -216,12 +216,12 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A closed sharer's late order ended a guard that had been confirmed since](order-in-doubt-ends-guard.md)
 - [A sharer's cancel-on-disconnect was dropped](sharers-guard-is-dropped.md)
 - [A Python cancel ended another sender's order](python-cancel-ends-sharers-order.md)
-- [A carried request for cancel-on-disconnect spares orders that it should take](carried-guard-misses-after-any-sharer.md)
+- [A carried request for cancel-on-disconnect spared orders that it should take](carried-guard-misses-after-any-sharer.md)
 - [An earlier sharer could still end a confirmed guard](earlier-sharer-still-releases.md)
 - [A new holder's late request overruled what was decided after it had left](late-holder-overrules-later-decisions.md)
 - [A holder freed an engine without telling it that its namesake had run](shunning-holder-frees-former-engine.md)
-- [A late holder's request cancels a sharer's later order, if an earlier holder asked last](holders-mark-hides-sharers.md)
-- [A Python cancel ends another sender's order, if the ID was named before it was sent](python-named-first-ends-sharers-order.md)
+- [A late holder's request cancelled a sharer's later order, if an earlier holder had acted last](holders-mark-hides-sharers.md)
+- [A Python cancel ended another sender's order, if the ID was named before it was sent](python-named-first-ends-sharers-order.md)
 
 ## Answers that name no request
 
@@ -381,6 +381,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [One firm's cancels of ended orders got the other firms' orders rejected](one-firms-lookups-reject-others.md)
 - [Other firms' cancels denied a quiet firm its lookups](others-cancels-deny-lookups.md)
 - [An acked cancel's resubmission got OVERLOAD](resubmitted-cancel-is-not-looked-up.md)
+- [A flooding session's cancels of open orders were rejected](paced-cancels-of-open-orders.md)
+- [A resubmission that named a new instrument or account got OVERLOAD with no lookup](unheard-name-overload-unseen.md)
 
 ## Replication, storage and disaster recovery
 
@@ -399,7 +401,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A backup whose disk had hung looked well everywhere](hung-backup-disk-looks-well.md)
 - [A peer that had rebooted voided another's witness](ignorant-peer-voids-witness.md)
 - [Queries' rounds buried a vote on a narrow link](rounds-bury-a-vote.md)
-- [Open: a late link from an earlier life voids a good witness](late-link-voids-witness.md)
+- [A late link from an earlier life voided a good witness](late-link-voids-witness.md)
 - [An outdated keeper sealed a pledge that a former holder still had](outdated-keeper-seals-a-pledge.md)
 - [An old copy of a folder passed for the current one](known-01-old-copy.md)
 - [Damage in a journal's last second passed for a torn write](known-02-last-second.md)
@@ -418,7 +420,7 @@ Seven families outlived every patch, and ended only when their design was replac
 - [Of two replicas that differed, the slower one could forget it](one-of-two-forgets-dispute.md)
 - [A restart forgot an absent replica's capacity](restart-forgets-absent-capacity.md)
 - [After a restore, a sound cursor at the backup's end was refused](restore-refuses-sound-cursor.md) †
-- [Open: after a `resume`, a cursor is refused for a report that the new era gave it](kept-end-refuses-own-reader.md) †
+- [After a `resume`, a cursor was refused for a report that the new era gave it](kept-end-refuses-own-reader.md) †
 - [A restore or `resume` without `eras/` repeated an era](restore-repeats-an-era.md)
 - [A second `resume` could begin no new era](resume-keeps-old-era.md) †
 - [After a `resume` from a deposed primary's journal, a void cursor passed](resume-revives-deposed-tail.md)
@@ -482,6 +484,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [An engine healed by a seal that its namesake had since broken](old-seal-heals-namesake.md)
 - [After a shutdown site by site, a reboot and one new disk, a shard halts](reboot-and-new-disk-halts-three-sites.md)
 - [A frozen engine could heal from a former holder, after its namesake had met a new tenant](recall-takes-back-no-seal.md)
+- [A replica could take 3.8 s to replace a dead link, just after a cut](held-dial-passes-for-long-link.md)
+- [A refused replace put another connection's order under cancel-on-disconnect](refused-replace-ties-order.md)
 
 ## Offline tools that judge whether a folder is current
 
@@ -821,3 +825,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A quiet Java session's last move was never saved](idle-move-is-never-saved.md)
 - [With a client's own tags, resending an unanswered order made its chain ambiguous](own-tags-resend-is-ambiguous.md)
 - [A successor that logged on at a lagging gateway never released the guard](successor-at-lagging-gateway-releases-nothing.md)
+- [Open: after a broken connection at the peak, a FIX session places no orders for seconds](fix-replay-keeps-orders-out.md)
+- [Over FIX, a cancel could reserve an ID that had gone to another order](flawed-orders-pass-for-resends.md)
+- [Idle gateway cores filled a narrow link while an election needed it](idle-cores-crowd-out-election.md)
+- [A chain that led to no order was called ambiguous after a resend](resent-stray-amendment-is-ambiguous.md)
+- [A second `resume` could let a shard go on with no new era, and nobody left out](unused-override-lets-replica-recover.md)
