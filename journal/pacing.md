@@ -60,6 +60,7 @@ And [cancels of open orders were rejected](bugs/paced-cancels-of-open-orders.md)
 
 With the open ones out of the way, the rest are held to the disk's rate (`Pacing`). The primary says `DiskIsBusy` of a lookup that finds 1,024 of its firm's waiting, or one that has waited 50 ms. That paces the session at once, and not after 250 ms.
 Each core counts the paced attempts that have no answer. Its window loses a half for each that met a long queue, and gains a quarter for each other. So the sequencer sees about what the disk answers.
+The window first replaced the rule that paced sessions leave half of a link's credit. A review found that a grown window could then take it all, so both hold. The figures on this page are from before that.
 A paced connection is also read 64 KB a turn and not 256, since a cancel costs a core ten times what an unread reject does. That came together with the change of replica, and was not timed apart.
 
 One run on a new venue, on 32 cores that ran nothing else, with a backlog of 3 million in the file cache and clients that never pause. Seven other firms sent the shard 200,000 a second. The host withheld up to 1.5 cores in the first flood, and under 0.3 later.

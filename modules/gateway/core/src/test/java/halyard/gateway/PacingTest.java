@@ -37,6 +37,29 @@ class PacingTest {
     }
 
     @Test
+    void andHalfOfItHoweverFarItsWindowHasGrown() {
+        haveOneRefused();
+        for (int round = 0; round < 16; round++) {
+            sendCancels(loud, CREDIT);
+            venue.run(25);
+        }
+        primary.attempts.clear();
+        primary.withholding = true;
+        sendCancels(quiet, CREDIT);
+        venue.run(10);
+        sendCancels(loud, 3 * CREDIT);
+        venue.run(10);
+        primary.release(0, CREDIT);
+        venue.run(10);
+        assertThat(primary.attempts).hasSize(CREDIT + CREDIT / 2);
+
+        sendCancels(quiet, CREDIT / 2);
+        venue.run(10);
+
+        assertThat(quiet.answers).hasSize(CREDIT + CREDIT / 2);
+    }
+
+    @Test
     void aLongQueueAtTheDiskPacesASessionBeforeAnythingIsRefused() {
         primary.hasBusyDisk = true;
         fillTheWindow(1);

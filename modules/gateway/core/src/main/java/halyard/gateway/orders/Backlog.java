@@ -185,7 +185,7 @@ final class Backlog {
     void serve(ReplicaRequests link, Lane.Exit<Attempt> exit) {
         if (!isEmpty()) {
             urgent.serve(link.credit(true, urgent.size()), attempt -> true, exit);
-            paced.serve(link.credit(true, paced.size()), attempt -> pacing.hasRoom(), exit);
+            paced.serve(link.credit(true, paced.size()), attempt -> pacing.hasRoom() && link.hasPacedCredit(), exit);
             servedSinceLook +=
                     heldCancels > 0 ? 0 : orders.serve(link.credit(false, orders.size()), isFirstOfItsSession, exit);
             ampleNs = heldCancels == 0 && link.credit(false, 1) > 0 ? clock.nowNs() : ampleNs;

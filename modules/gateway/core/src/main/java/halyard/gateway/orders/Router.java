@@ -356,7 +356,8 @@ final class Router {
 
     private void sendOnCredit(Attempt attempt) {
         attempt.wasSentLate = pacing.isLate(attempt);
-        if (backlog.hasPaced(attempt)) {
+        boolean isPaced = backlog.hasPaced(attempt);
+        if (isPaced) {
             if (attempt.wasSentLate && attempt.finding == Finding.NOT_OPEN) {
                 rejects.giveUp(attempt);
                 return;
@@ -364,6 +365,9 @@ final class Router {
             pacing.onSent(attempt);
         }
         sendWaiting(attempt);
+        if (isPaced) {
+            Objects.requireNonNull(replicas.primary()).requests.onPacedSent();
+        }
     }
 
     private void sendWaiting(Attempt attempt) {

@@ -1,9 +1,14 @@
 package halyard.gateway.uplink;
 
 import halyard.orders.MalformedDataException;
+import halyard.runtime.FairShare;
+import org.agrona.collections.LongArrayQueue;
 
 /** How many more attempts of one kind a link may carry. */
 final class Credit {
+    /** The places, among all that were sent, of paced sessions' attempts that are not yet released. */
+    private final LongArrayQueue paced = new LongArrayQueue();
+
     private long sent;
     private long released;
     private int allowed;
@@ -21,6 +26,15 @@ final class Credit {
         sent++;
     }
 
+    /** Paced sessions together get one firm's share. */
+    boolean hasRoomForPaced() {
+        return FairShare.hasRoom(paced.size(), left());
+    }
+
+    void onPacedSent() {
+        paced.addLong(sent);
+    }
+
     void allow(int underWay) {
         allowed = underWay;
     }
@@ -31,6 +45,9 @@ final class Credit {
             throw new MalformedDataException("it released attempts that it was not sent");
         }
         released = total;
+        while (!paced.isEmpty() && paced.peekLong() <= released) {
+            paced.pollLong();
+        }
     }
 
     /** For the next connection. */
@@ -38,5 +55,6 @@ final class Credit {
         sent = 0;
         released = 0;
         allowed = 0;
+        paced.clear();
     }
 }

@@ -143,6 +143,16 @@ public final class ReplicaRequests extends LinkRequests {
         return Math.min(wanted, creditOf(urgent).left());
     }
 
+    /** Whether a paced session may have some of the credit for cancels and reduces. */
+    public boolean hasPacedCredit() {
+        return urgentCredit.hasRoomForPaced();
+    }
+
+    /** The latest cancel or reduce was a paced session's. */
+    public void onPacedSent() {
+        urgentCredit.onPacedSent();
+    }
+
     /** The attempts sent on credit since the last call. */
     public long takeSent() {
         long taken = sentSinceTake;
