@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.client.Retries;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
-import halyard.fakeruntime.FakeDisk;
 import halyard.history.HistorySettings;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;

@@ -245,6 +245,23 @@ final class SeenGuardTest extends PlainScenario {
         assertThat(cancelsHeardBy(watcher)).isEmpty();
     }
 
+    @Test
+    void norAnEarlierHoldersGuardThatRanOutOverItsOrders() {
+        PlainClient watcher = share(Site.SOUTH);
+        PlainClient earlier = logOn(Site.NORTH);
+        PlainClient late = logOn(Site.WEST);
+        cutOffWest();
+        guarded(late).close();
+        order(guarded(earlier), "tied");
+        earlier.close();
+        run(2000);
+        overHttp("http");
+
+        heal();
+
+        assertThat(cancelsHeardBy(watcher)).containsExactly("tied");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNewHoldersLateRequestOverrulesAnEarlierHolder(boolean hasReleased) {
