@@ -57,4 +57,4 @@ Times are the simulator's, for 1 MB at 150 KB/s, where the link needs 6.7 s.
 ## A stale word kept a deaf primary
 
 Seed 653 cut only what reaches North, just after South had last said that it didn't hear West. North went by that status until the link ended, and South, which still heard North, started no takeover. Acks stopped for over 2 s.
-A backup's word that it has nobody else now counts for 960 ms after it was last heard. `SeedsTest` showed it.
+A backup's word that it has nobody else now counts for 960 ms after it was last heard, and [longer on a long link](bugs/only-backup-given-up-on-long-link.md). `SeedsTest` showed it.

@@ -92,7 +92,7 @@ final class Leadership {
 
     /** Such a backup could elect no other, so a new epoch would only repeat what is under way. It may since have found the third, and hear only us. */
     private boolean hasNobodyElse(Peer backup, long nowNs) {
-        return backup.heardWithin(nowNs, timeouts.deadLinkNs())
+        return backup.heardWithin(nowNs, timeouts.deadLinkNs(backup.transit.delayNs(timeouts)))
                 && backup.follows(self.epoch)
                 && backup.said.hearsThirdRaw() == 0;
     }

@@ -115,7 +115,7 @@ final class StatusSender {
         if (link.backlog() > MAX_BACKLOG_FOR_ROUNDS && nowNs < dueNs && !haveOffsetsMoved() && isSameButForRounds()) {
             return;
         }
-        dueNs = nowNs + (isHeardByBacklog(nowNs) ? timeouts.unansweredNs() / 2 : timeouts.heartbeatNs());
+        dueNs = nowNs + heartbeatGapNs(link, nowNs);
         if (link.backlog() > MAX_BACKLOG) {
             return;
         }
@@ -152,6 +152,15 @@ final class StatusSender {
                     .matched(self.matched);
             link.commit(ADVANCE_LENGTH);
         }
+    }
+
+    /** A slow way may carry fewer than the usual heartbeats. They would pile up, and every vote and ack wait behind them. */
+    private long heartbeatGapNs(Link link, long nowNs) {
+        if (isHeardByBacklog(nowNs)) {
+            return timeouts.unansweredNs() / 2;
+        }
+        boolean isQueueing = peer.transit.delayNs(timeouts) > 0 && link.backlog() > 0;
+        return isQueueing ? timeouts.queuedHeartbeatNs() : timeouts.heartbeatNs();
     }
 
     /** Heartbeats would then only take a slow link's bandwidth from that. */

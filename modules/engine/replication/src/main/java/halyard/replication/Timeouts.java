@@ -19,6 +19,11 @@ public record Timeouts(long takeoverNs) {
         return paceNs() / 6;
     }
 
+    /** Between the heartbeats of a slow link that has yet to send what it has. Its peer still hears two in each timeout. */
+    long queuedHeartbeatNs() {
+        return paceNs() / 2;
+    }
+
     /** Between the statuses that gateways get. */
     public long statusNs() {
         return paceNs() / 4;

@@ -107,6 +107,33 @@ final class NarrowLinkTest extends Scenario {
     }
 
     @Test
+    void andThroughTwoLostPacketsInARow() {
+        leaveOnly(south, west, 500);
+        world.runFor(3 * SECOND);
+        trade(south, 1);
+        long campaigns = timesLogged("asks for epoch");
+
+        block(west, south);
+        world.runFor(1100 * MS);
+        join(west, south);
+
+        trade(south, 1);
+        assertThat(timesLogged("asks for epoch")).isEqualTo(campaigns);
+    }
+
+    @Test
+    void heartbeatsDoNotPileUpBehindAWindowThatIsTooSmallForThem() {
+        leaveOnly(south, west, 500);
+        world.runFor(3 * SECOND);
+        network.setWindow(3 << 10);
+        world.runFor(10 * SECOND);
+
+        Action order = send(south, 1).get(0);
+
+        runUntil("the ack", SECOND, () -> venue.ackOf(order) != null);
+    }
+
+    @Test
     void aCheckpointIsCopiedOnceThoughEachPartTakesSeconds() {
         west.kill();
         world.runFor(2 * SECOND);
