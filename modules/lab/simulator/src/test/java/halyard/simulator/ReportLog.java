@@ -80,7 +80,10 @@ final class ReportLog implements ClientListener, FeedListener {
             core.resubmit(action, ++lastTag);
         }
         loop.wake();
-        venue.await("the answers", SimulatedVenue.SECOND, () -> answers.size() == lastTag);
+        venue.await(
+                "the answers",
+                SimulatedVenue.SECOND,
+                () -> LongStream.rangeClosed(1, lastTag).allMatch(answers::containsKey));
         venue.world.runFor(20 * SimulatedVenue.MS);
         return LongStream.rangeClosed(first, lastTag).mapToObj(answers::get).toList();
     }
