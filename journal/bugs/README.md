@@ -486,6 +486,8 @@ Seven families outlived every patch, and ended only when their design was replac
 - [A frozen engine could heal from a former holder, after its namesake had met a new tenant](recall-takes-back-no-seal.md)
 - [A replica could take 3.8 s to replace a dead link, just after a cut](held-dial-passes-for-long-link.md)
 - [A refused replace put another connection's order under cancel-on-disconnect](refused-replace-ties-order.md)
+- [Heartbeats piled up on a slow link, and votes waited behind them](heartbeats-pile-up-on-slow-link.md)
+- [A primary gave up its only backup after two lost packets on a long link](only-backup-given-up-on-long-link.md)
 
 ## Offline tools that judge whether a folder is current
 
