@@ -310,6 +310,6 @@ class AdmissionTest {
                 usual.markEvery(),
                 usual.reservedDiskBytes(),
                 usual.maxOpenOrders(),
-                true);
+                usual.keepsIdsOnBackups());
     }
 }

@@ -120,12 +120,14 @@ final class KeptIdsTest extends Scenario {
         cut(north, west);
         cut(south, west);
         slowSyncs(north, 2 * SECOND);
+        send(north, 1);
+        world.runFor(5 * MS);
         FakeDisk beforeTheTail = north.disk.copy();
         List<Action> lost = Stream.generate(this::bid).limit(20).toList();
         strand(south, client, lost);
         isolate(south);
         north.kill();
-        north.disk.restore(beforeTheTail); // A process that is killed may or may not finish its write.
+        north.disk.restore(beforeTheTail); // A dying process may write all that is queued by then.
         north.startIfDown();
         join(north, west);
         runUntil("North's new epoch", 5 * SECOND, () -> north.isIn(Phase.PRIMARY));

@@ -64,7 +64,7 @@ final class Compilers {
     }
 
     /** The state follows the thread's name. */
-    private static boolean isRunnable(Path thread) {
+    static boolean isRunnable(Path thread) {
         return read(thread, "stat").contains(") R ");
     }
 

@@ -13,6 +13,7 @@ import halyard.orders.RejectCause;
 import halyard.runtime.Security;
 import halyard.venue.Service;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -110,6 +111,7 @@ class WarmUpRoundTest implements AttemptObserver {
     @Test
     void theCompilersAreFoundAmongTheThreads() {
         assertThat(new Compilers().count()).isPositive();
+        assertThat(Compilers.isRunnable(Path.of("/proc/thread-self"))).isTrue();
     }
 
     @Test

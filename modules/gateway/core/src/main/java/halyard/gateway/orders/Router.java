@@ -365,7 +365,7 @@ final class Router {
             pacing.onSent(attempt);
         }
         sendWaiting(attempt);
-        if (isPaced) {
+        if (isPaced && attempt.state == Attempt.State.SENT) {
             Objects.requireNonNull(replicas.primary()).requests.onPacedSent();
         }
     }
