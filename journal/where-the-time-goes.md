@@ -67,6 +67,9 @@ In the storm South's six gateway cores ran 66 to 99% of the time, half of it com
 **The last were last by waiting, and all were North's clients.** We had expected the emptied table of IDs, but that costs 2 to 3 ms here. The Java library gave its gateway 300 ms of silence, then rejected what it held and paused.
 So South first saw those actions 420 to 470 ms after the loss, and they then queued for credit for another 50 to 100. South's own clients had a p99 of 260 ms at worst. What must change is how they coordinate.
 
+The IDs were cheap in this run alone: in another of the same flow they [cost two seconds](ids-across-a-takeover.md).
+These tables were not taken again after the changes that they led to. [Losing a site in a storm](loss-in-a-storm.md) follows the bottleneck from here.
+
 # Earlier: release 0.5.0
 
 ## Method
