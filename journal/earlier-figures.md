@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-These were measured on 0.1.0 or on the way to it, before the present [order path](order-path.md). [The manual](../docs/performance.md) has today's.
+[Release 0.5.0's](#release-050) are at the end. The others were measured on 0.1.0 or on the way to it, before the present [order path](order-path.md). [The manual](../docs/performance.md) has today's.
 
 ## Separate machines
 
@@ -375,3 +375,122 @@ A gateway's thread is the first limit. It carries about 450,000 of its own actio
 A primary's sequencer takes about **0.65 µs** an action, and a matcher **0.9** with its wake-ups. A site writes about 145 bytes an action.
 
 A restart replays **2.2 million** actions a second on a shard (`bench --only replay --seconds 8`, one run).
+
+## Release 0.5.0
+
+One virtual machine of 32 vCPUs runs all three sites, the links and the load, on one disk, with JDK 17 and the settings of `halyard up`. Latency runs from a row's
+scheduled send time to its final ack, retries included, for the worse of North's and South's clients. Every run has a fresh seed. Figures in bold miss their targets.
+
+Hosts are shared and differ: the *quicker* one is an Intel Emerald Rapids, and the *slower* ones are AMD EPYCs. When a host withholds cores, the tails are several times as long.
+[Separate machines](../docs/sizing.md#separate-machines) and [one gateway](../docs/sizing.md#one-gateway) have their own figures.
+The replay, `handover` and the overloads are from release 0.2.0, and a long history was measured only on [earlier builds](#a-long-history-before-crews).
+
+### Ack latency at 0.5.0
+
+`halyard load --profile spike` as a new venue's first load, at 400,000/s with no feeds. Nothing was rejected, unless a row says so. The targets are a p50 of 3.5 ms, and twice the p99 of `halyard floor --bursty`.
+On the slower host, 0.5.0 (73fa7c38) and 0.4.0 ran alternately, each with its own generator, and `check` passed every time on one instrument in 100. A cell lists every run, in order.
+0.5.0 has the lower p50, but the two ranges of p99 overlap.
+
+| host | build | seconds | p50 ms | p99 ms | the generator's lag, p99 | cores withheld |
+| --- | --- | ---: | --- | --- | --- | --- |
+| slower | 0.5.0 | 90 | **3.8, 4.0, 3.8** | **9.5, 33, 17** | 0.7, 2.3, 1.2 | 0.2, 1.4, 0.4 |
+| | 0.4.0 | 90 | 5.4, 4.2, 4.1 | 22, 19, 13 | 2.0, 1.6, 1.4 | 2.0, 0.6, 0.4 |
+| | the floor, before each of those six | 4 | 2.8 to 2.9 | 4.3 to 5.7 | | 0.0 to 0.1 |
+| | Aeron Cluster | 10 | 3.0, 3.0, 3.1 | 3.7, 4.5, 3.8 | | 0.0 |
+| quicker | a traced build from shortly before 0.5.0 | 90 | 2.8 | **5.5** | 0.2 | 0.1 |
+| | another build of that time, on a busy host | 20 | 3.0 | **162**, and 0.1% rejected | 25 | 3.4 |
+| | the floor | 6 | 2.3 | 2.5 | | |
+| | Aeron Cluster | 10 | 2.5, 2.6 | 2.9, 42 | | not measured |
+
+Aeron Cluster 1.51 ran three members that sync, with the same delays. It echoes 64 bytes at an even pace to one client beside its leader, with no gateway, matching or check of IDs.
+Its slower rows are from a second machine of the same kind, which also ran [the text interfaces](#text-interfaces-and-heavy-profiles-at-050).
+The journal has [each phase's share, and the other profiles](where-the-time-goes.md), for the traced build. Storms of cancels and of resubmissions had a p99 of 5.4 and 12.5 ms there.
+
+### Capacity at 0.5.0
+
+The same as a venue's second load, unchecked, for 8 s on the slower host and 10 to 12 s on the quicker. The target is a p99 under 10 ms at 1 million/s, and then at 2 million.
+
+| host | build | million/s | p50 ms | p99 ms | rejected at first | the generator's lag, p99 | cores withheld |
+| --- | --- | ---: | --- | --- | --- | --- | --- |
+| slower | 0.5.0 | 1 | 4.7, 5.8, 4.8 | **24, 49, 27** | 0, **0.005, 0.02%** | 1.9, 5.3, 1.8 | 0.1, 1.4, 0.0 |
+| | 0.4.0 | 1 | 9.6, 8.1, 8.7 | 89, 85, 77 | 1.2, 0.02, 0.4% | 8.4, 4.9, 10 | 0.2, 0.2, 0.9 |
+| | Aeron Cluster | 1 | 3.3, 3.3, 3.3 | 4.6, 5.6, 4.8 | 0 | | 0.0 |
+| quicker | a traced build from shortly before 0.5.0 | 1 | 3.2 | 6.9 | 0 | | |
+| | other builds of that time | 1 | 4.9 | **27** | 0 | | |
+| | | 1.5 | 9.8 | **216** | **2%** | | |
+| | Aeron Cluster | 1 | 2.7, 2.9 | 3.3, 123 | 0 | | not measured |
+
+With few sessions, each gateway's first core is [the first limit](where-the-time-goes.md#pushed-further). At the peak a near site writes about 200 bytes an action, and West 120.
+
+A restart replays **2.2 million** actions a second on a shard (`bench --only replay --seconds 8`, one run).
+
+### Text interfaces and heavy profiles at 0.5.0
+
+Each new venue on the slower host took these loads in the table's order, unchecked, and the releases ran alternately. 0.4.0 ran only the FIX loads.
+The text rows are 8 s of `halyard load --profile spike --via V --sessions 84 --patience 4`, which is 2,016 sessions. The two profiles ran for 6 s over the binary protocol.
+The text rows' latencies include much of the generator's own lag. Single runs of earlier builds over FIX [were several times as quick](fix-cost.md#in-a-cluster).
+
+| load | actions/s | build | p50 ms | p99 ms | rejected at first | the generator's lag, p99 | cores withheld |
+| --- | ---: | --- | --- | --- | --- | --- | --- |
+| FIX | 200,000 | 0.5.0 | 23, 24, 22 | 290, 116, 90 | 0.4%, 0, 0 | 23, 28, 21 | 0.2, 1.1, 1.2 |
+| | | 0.4.0 | 2,001; 49; 42 | 15,024; 554; 707 | 35, 0.006, 0.7% | 2,206; 386; 415 | 1.3, 0.1, 0.1 |
+| FIX | 400,000 | 0.5.0 | 58, 92, 58 | 162, 219, 183 | 0, 0, 0.04% | 46, 72, 53 | 0.1, 1.7, 0.1 |
+| | | 0.4.0 | 1,774; 1,103; 676 | 5,480; 2,802; 2,351 | 3.1, 2.7, 4.3% | 5,321; 2,361; 1,801 | 0.6, 0.7, 0.2 |
+| WebSocket | 200,000 | 0.5.0 | 108, 136, 49 | 310, 378, 184 | 0 | 121, 145, 68 | 0.1, 0.5, 0.0 |
+| `mass-quotes` | 400,000 | 0.5.0 | 7.1, 7.6, 6.4 | 33, 52, 30 | 0, 0.01%, 0 | 3.4, 3.4, 5.9 | 0.2, 0.1, 0.0 |
+| `sweeps` | 400,000 | 0.5.0 | 3.6, 3.5, 3.5 | 17, 21, 127 | 0, 0, 0.4% | 0.3, 0.3, 0.4 | 0.0, 0.0, 0.1 |
+
+### The cost of each stage at 0.5.0
+
+0.5.0's CPU time for an action, as a ratio to 0.4.0's, from one run of [`halyard costs`](../docs/scenarios.md#costs) for each flow, on a busy machine. Runs differ by up to a quarter. The indexer's figure leaves out the work that it [puts off until a spike ends](lagging-ranges.md).
+
+| flow | gateway | its turn | sequencer | standby | matcher | a repeat | indexer |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| mostly quotes and cancels | 0.42 | 0.45 | 0.75 | 0.71 | 0.85 | 0.49 | 0.32 |
+| mostly trades | 0.45 | 0.47 | 0.67 | 0.72 | 0.60 | 0.42 | 0.46 |
+
+### A crowd at 0.5.0
+
+An outside open-loop client sent 400,000 actions a second to North's and South's gateways, with Zipf rates unless marked. Rows marked * are of an earlier release. The first row and the slower host's are the middle of three runs, and the others one run. No answer was wrong.
+*Lag* is the p99 of the client's own sending, which is part of the latency. An action that was given up counts as 2 s.
+
+| sessions | seconds | p50 / p99 ms | lag ms | rejected | also |
+| --- | ---: | --- | ---: | --- | --- |
+| 50 * | 5 | 3.7 / **6.4** | 0.5 | 0 | The worst had 7.2. Release 0.2.0 had 3.6 / 5.9, on 4.2 cores of the gateways in place of 4.9. |
+| 10,000 | 9 | 3.4 / **6.9** | 1.4 | 0 | The gateways took 6.7 cores. |
+| 10,000, on a slower host | 5 | 9.8 / **34** | 10 | 0 | The others had 28 and 44. The gateways took 9.6 cores, and the client's own reading lagged by 50 ms. |
+| 10,000, equal rates * | 4 | 29 / **196** | 52 | 0 | Nobody moved. The client's threads were full. |
+| 20,000 * | 6 | 9.3 / 36 | 6.8 | 0.04% | Nobody moved. |
+| 5,000 of 5,500 return with cursors 30 s old | 35 | 3.1 / 14 | 1.0 | 0 | All had caught up after **3.5 s**. |
+| the same on the slower host | 36 | 4.5 / 48 | 3.4 | **0.09%** | All had caught up after **4.2 s**. The worst run rejected 0.34%. |
+| 10,000 with 2 s of grace, North killed * | 5 | 73 / 2,000 | 9.4 | **2.2%** | All traded after 0.86 s and had their reports after 0.92. No order was cancelled. |
+
+The journal shows [where the time goes](crowd-tail.md#on-the-new-gateway). `halyard scenario crowd` passes `check`, but its generator can't yet send the peak from 10,000 sessions on this machine, so its latencies and shares of rejects say little.
+
+### Losing a site at 0.5.0
+
+These [scenarios](../docs/scenarios.md) ran at 400,000/s, and `check` found no broken promise in a sample of the instruments.
+
+| scenario | result |
+| --- | --- |
+| `site-loss --runs 1 --seconds 10`, [plotted](../docs/site-loss.svg) and checked in full | Acks stopped for **206 ms**, and the takeover's p99 was 561 ms. With two sites the p99 was 77 ms. North served 23 s after its start, and its return rejected nothing. Of the takeover's 25,660 rejects, **13,356** were on shards whose primary lived. |
+| `lagging-standby --runs 1`, three times | Acks stopped for 592 to 665 ms. With `--lag 10000000`, for 1,051 to 1,389. With `--far-mbit 1000`, once each, for 0.9 and 2.3 s, where that link allows 0.7 and 2.2. The relays [hide TCP's slow start](lagging-standby.md#what-the-test-bed-hides). |
+| `slow-link --runs 1 --seconds 10` | South was at most 633 ms behind, and acks stopped for 388 ms. While the link was slow, **26%** were rejected. |
+| `handover --runs 4 --seconds 2` | Pauses of 8 to 9 ms, and nothing rejected. |
+
+With North killed just before `cancel-storm` and `resubmit-storm`, in one unchecked run each, acks resumed after 222 and 212 ms, and nothing was rejected from 0.3 s on. The worst 100 ms after that had a p99 of 84 and **96 ms**. [The journal](site-return.md) has the parts of the gap.
+
+### Overload and noisy firms at 0.5.0
+
+One run each, with `check` passing on a sample.
+
+| scenario | result |
+| --- | --- |
+| `surge --one-shard --seconds 10 --capacity 700000` | With a credit of 1,536, where the default is 2,048: of 1.9 million actions a second, 1.66 million were accepted. The p99 was **57 ms** for those, **64** for rejects and **59** for cancels. |
+| `fairness --seconds 3 --capacity 850000`: floods of one session, one instrument and cancels | None of the others' actions were rejected. Their p99 was 9, **48** and 13 ms. Stalled subscribers cost them nothing. |
+| `noisy-orders`, `noisy-cancels`, `noisy-replays` and `noisy-snapshots`, with `--seconds 3` | The quiet firm had no rejects. Its p99, usually about 3 ms, was 5, **15**, **21** and **10** ms. |
+
+### Many machines at 0.5.0
+
+On [51 machines](../docs/sizing.md#separate-machines) with TLS and a slow software network, 10,000 sessions of 0.3.0 sent the peak through a silent cut of North, and acks stopped for 0.35 s.
+On 24 machines whose hosts withheld up to half of their cores, 0.5.0 rejected 16 to 24% of 1.5 million actions a second, and 0.4.0 rejected 17%. On quicker hosts an earlier build rejected under 1%.

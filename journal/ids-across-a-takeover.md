@@ -2,7 +2,7 @@
 
 **Nodes have this off.** The table decides duplicates, so we had agreed to keep it only if its mutants, 20,000 seeds and the audit pass. The ten mutants are caught.
 But about 3 seeds in 1,000 failed, and so does [the audit beside a spike](audit.md). None of the failures that were traced has to do with the table. The seeds keep it on, and `ReplicaSettings.of` is the one place to turn it on for nodes.
-The figures below are with it on.
+The figures below are with it on, unless they say otherwise.
 
 ## The problem
 
@@ -51,7 +51,22 @@ One share of 4 KB takes about 10 µs, which an ack in the same turn waits for. N
 
 ## Timed by itself
 
-Three alternating runs each on another machine of 32 vCPUs, with `check` passing. They show nothing: its host withheld 2 to 6 cores, and both builds rejected up to 72,000 actions before the loss.
+ae005a38 as it ships alternates with the same and the table on, on a machine of 32 vCPUs whose host withheld 0.02 cores at most. A cell lists every run in order, and `check` found no broken promise in any sample.
+
+| `storm-loss --check-actions 1500000` | off, as nodes ship | on |
+| --- | --- | --- |
+| acks stopped, ms | 221; 286; 216 | 217; 219; 170 |
+| rejected before the loss | 202; 236; 209 | 202; 139; 42 |
+| rejected in all | 27,847; 8,538; 9,154 | 18,925; 17,485; 16,859 |
+| rejected from 1 s after the loss | 56; 0; 955 | 0; 0; 0 |
+| the last reject, s | 1.2; 0.3; 1.5 | 0.3; 0.5; 0.3 |
+| p99 of the 5 s from the loss, ms | 524; 354; 395 | 395; 434; 461 |
+| the same from 1 s after it | 177; 148; 173 | 114; 136; 97 |
+| the generator's lag in those first 5 s, p99, ms | 113; 55; 81 | 105; 105; 171 |
+
+With the table on, the scenario passed three times, and with it off once. The p99 from 1 s on is lower in every run. The p99 from the loss and the total of rejects show no gain. `resubmit-loss` was not run with it on here.
+
+An earlier three runs each, on another such machine and with `check` passing, show nothing: its host withheld 2 to 6 cores, and both builds rejected up to 72,000 actions before the loss.
 
 | `storm-loss` | table emptied | table kept |
 | --- | --- | --- |

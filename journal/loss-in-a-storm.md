@@ -68,6 +68,21 @@ It is now sure of one share for each firm that waits in it, which is how a singl
 
 The first core's sessions send twice as much, so in the second row all wait about as long. The hot shard was a different one in the two runs.
 
+## Against 0.5.0
+
+0.6.0 (ae005a38) alternates with 0.5.0 on a machine of 32 vCPUs, three runs each and with no profiler. [The backups' IDs](ids-across-a-takeover.md#timed-by-itself) are off, as nodes ship.
+0.5.0's nodes had 0.6.0's generator and client library, so the quicker move is on both sides. The host withheld 0.8 cores in 0.5.0's first run, and 0.02 at most in the others.
+`check` found no broken promise in any sample. [The manual](../docs/performance.md#losing-a-site) has the other rows.
+
+| scenario | nodes | rejected | last reject, s | p99 from the loss, ms | from 1 s on | the generator's lag, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `storm-loss` | 0.5.0 | 78,469; 124,029; 11,556 | 3.3; 3.8; 0.8 | 1,122; 2,007; 438 | 872; 1,589; 167 | 164; 64; 92 |
+| | 0.6.0 | 27,847; 8,538; 9,154 | 1.2; 0.3; 1.5 | 524; 354; 395 | 177; 148; 173 | 113; 55; 81 |
+| `resubmit-loss` | 0.5.0 | 123,744; 509,978; 64,827 | 3.1; 3.4; 3.1 | 725; 2,007; 569 | 371; 2,007; 198 | 74; 97; 54 |
+| | 0.6.0 | 445,296; 29,140; 255,667 | 3.6; 0.8; 3.3 | 2,007; 623; 2,007 | 2,007; 199; 1,319 | 81; 101; 70 |
+
+The worst storm of cancels is much milder, though the ranges overlap. Resubmissions show no gain, and their two bad runs were not traced. 0.6.0 met the aim of no reject from 1 s on in one run of three of each, and never the p99 of 300 ms.
+
 ## What stands in the way
 
 - **The hot book's sequencer.** With the kept IDs it was still 93% busy at about 430,000 actions a second, and its matcher 52%. Holding attempts and reading their answers were 45% of its time, sockets 20% and the filters 12%.
