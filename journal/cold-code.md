@@ -90,3 +90,9 @@ Each is one lone engine on a busy machine.
 - **A site's return still takes 26 s, with slices of up to 274 ms,** though with no reject. That is one run at 400,000 a second, before the warm-up waited for replays. Its four nodes need over 150 core-seconds, and have ten cores.
   The engine had caught up after 15 s, and a gateway listened after 21.
 - **Twelve nodes still spend about 600 core-seconds,** where a node that is alone needs about 30. The optimizing compilers are 40% of it, and all compile much the same code.
+
+## A restart in a spike
+
+One run at 8b99c1fd, with 32 cores to itself, of which the host withheld up to two at times. Every node was killed 10 s into 400,000 actions a second, and started again at once.
+The shards acked about 180,000 a second in the next 20 s, and 356,000 between 50 and 60 s. `up` returned at 53 s, and the last reject came at 61. No row was left unresolved.
+So rejects ended 9 s after `up`, but over 40 s after the first acks, where the aim is 30. Gateways that serve cold probably slow their own warm-up, but that was not traced.
